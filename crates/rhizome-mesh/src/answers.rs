@@ -3,18 +3,18 @@
 //! Invariant: each answer is charged to the neighbour that asked, so that questions cannot fill the uplink.
 
 use rhizome_link::Time;
+use rhizome_multicast::backend::Backend;
+use rhizome_multicast::neighbourhood::Neighbourhood;
+use rhizome_multicast::slot::{Sender, Slot};
+use rhizome_multicast::transfer::{queue_feedback, ranks_at_rest};
+use rhizome_multicast::transfers::Transfers;
+use rhizome_multicast::uplink::Uplink;
+use rhizome_wire::header::SignedHeader;
+use rhizome_wire::names::Height;
+use rhizome_wire::spans::Spans;
+use rhizome_wire::wire::{Feedback, Frame, Name, Names, NamesRequest, Post};
 
-use crate::backend::Backend;
-use crate::header::SignedHeader;
-use crate::names::Height;
-use crate::neighbourhood::Neighbourhood;
-use crate::slot::{Sender, Slot};
-use crate::spans::Spans;
 use crate::table::{Entry, Role, Table};
-use crate::transfer::{queue_feedback, ranks_at_rest};
-use crate::transfers::Transfers;
-use crate::uplink::Uplink;
-use crate::wire::{Feedback, Frame, Name, Names, NamesRequest, Post};
 
 /// Sends a neighbour the headers that are listed for these heights.
 pub fn headers<B: Backend>(

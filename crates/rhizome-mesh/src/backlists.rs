@@ -12,12 +12,11 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 use rhizome_link::Time;
-
-use crate::names::Height;
-use crate::neighbours::Neighbours;
-use crate::slot::{Slot, Slots};
-use crate::uplink::Uplink;
-use crate::wire::{Backlist, Frame, Inventory, MAX_ASKED, find};
+use rhizome_multicast::neighbours::Neighbours;
+use rhizome_multicast::slot::{Slot, Slots};
+use rhizome_multicast::uplink::Uplink;
+use rhizome_wire::names::Height;
+use rhizome_wire::wire::{Backlist, Frame, Inventory, MAX_ASKED, find};
 
 const PAGE_EVERY: Duration = Duration::from_millis(100);
 /// The pause after the last page.

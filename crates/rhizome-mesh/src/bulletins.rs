@@ -13,18 +13,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_link::{Budget, Time};
+use rhizome_multicast::backend::Backend;
+use rhizome_multicast::config::Config;
+use rhizome_multicast::neighbours::Neighbours;
+use rhizome_multicast::slot::{Sender, Slot, Slots};
+use rhizome_multicast::uplink::Uplink;
 use rhizome_overlay::{Committee, Positions, PublicKey, Roster};
+use rhizome_wire::names::Height;
+use rhizome_wire::spans::{self, Span};
+use rhizome_wire::wire::{Bulletin, BulletinRequest, Frame};
 
-use crate::backend::Backend;
-use crate::config::Config;
-use crate::names::Height;
-use crate::neighbours::Neighbours;
 use crate::search::Forged;
-use crate::slot::{Sender, Slot, Slots};
-use crate::spans::{self, Span};
 use crate::table::Position;
-use crate::uplink::Uplink;
-use crate::wire::{Bulletin, BulletinRequest, Frame};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 /// A keeper signs at most once in this time for each keeper that there is, or in [`ASK_EVERY`] if
@@ -256,10 +256,10 @@ mod tests {
     use std::sync::Arc;
 
     use rhizome_link::PeerId;
+    use rhizome_multicast::fixtures::{ME, at, config, identity, neighbourhood, peer};
     use rhizome_overlay::{Keepers, Member, Schedule};
 
     use super::*;
-    use crate::fixtures::{ME, at, config, identity, neighbourhood, peer};
     use crate::table::Table;
     use crate::{Recovered, Ristretto};
 

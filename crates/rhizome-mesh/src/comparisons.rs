@@ -9,13 +9,13 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use rhizome_link::Time;
+use rhizome_multicast::neighbours::{Neighbour, Neighbours};
+use rhizome_multicast::slot::Sender;
+use rhizome_multicast::uplink::Uplink;
+use rhizome_wire::names::{BlockHash, Height};
+use rhizome_wire::wire::{Fingerprint, Frame, MAX_ASKED};
 
-use crate::names::{BlockHash, Height};
-use crate::neighbours::{Neighbour, Neighbours};
-use crate::slot::Sender;
 use crate::table::{Dispute, Table};
-use crate::uplink::Uplink;
-use crate::wire::{Fingerprint, Frame, MAX_ASKED};
 
 /// With the default window, two nodes that have only each other compare a given height every 2 s on average.
 const SEND_EVERY: Duration = Duration::from_millis(500);

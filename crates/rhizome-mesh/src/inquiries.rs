@@ -15,13 +15,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
+use rhizome_wire::names::{BlockHash, BlockName, Height};
+use rhizome_wire::wire::{Names, NamesRequest, Post};
 
-use crate::names::{BlockHash, BlockName, Height};
 use crate::polls::Polls;
 use crate::search::Searches;
 use crate::survey::Survey;
 use crate::table::{Entry, Table};
-use crate::wire::{Names, NamesRequest, Post};
 
 /// The most blocks that are sought at once.
 const MAX_SOUGHT: usize = 16;

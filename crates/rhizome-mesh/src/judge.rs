@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::header::Header;
+use rhizome_wire::header::Header;
 
 /// Decides whether a block is taken and passed on, before any piece of it is.
 ///

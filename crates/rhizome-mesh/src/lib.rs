@@ -14,48 +14,15 @@
 //!    pieces, from whoever can send it soonest. Missed blocks are fetched the same way.
 //! 6. Thanks to the parity, a node finishes with whichever generations come first.
 //!
-//! [`Mesh`] is the entry point. The daemon and the simulator drive the very same code.
+//! [`Mesh`] is the entry point. It decides about heights, and leaves the pieces to `rhizome-multicast`.
+//! The daemon and the simulator drive the very same code.
 //! `docs/architecture.md` follows a block through the components.
 
 // Each group of modules uses only its own and those above it. `tests/layers.rs` allows no cycle.
 
-// Formats, settings and plain data.
-pub mod backend;
+// Plain data.
 mod backlists;
-mod config;
-mod event;
-mod evidence;
-mod header;
 mod judge;
-mod manifest;
-mod names;
-mod report;
-mod spans;
-mod time;
-pub mod wire;
-
-// Work for other threads.
-mod allowance;
-mod job;
-
-// What the neighbours are worth, and the trees through them.
-mod congestion;
-mod neighbourhood;
-mod neighbours;
-mod score;
-mod slot;
-mod socket_lag;
-mod trees;
-
-// What goes out next.
-mod messages;
-mod output;
-mod uplink;
-
-// One block in memory: pushed down the trees, and pulled when late.
-mod multicast;
-mod transfer;
-mod transfers;
 
 // The table of blocks, and what the neighbours and other members say that they hold.
 mod inventories;
@@ -72,43 +39,39 @@ mod epochs;
 mod fetcher;
 mod gate;
 mod inquiries;
-mod intake;
 mod loads;
 mod produce;
 mod search;
-mod verify;
-
-// What the trace samples of all these.
-mod sampler;
 
 // Dispatch.
 mod mesh;
 
-#[cfg(test)]
-mod fixtures;
-
-pub use allowance::Allowance;
-pub use backend::{Backend, Ristretto};
-pub use config::{Config, ConfigError, Tuning};
 pub use epochs::{Epoch, saved_epoch};
-pub use event::{
-    Block, CutOff, Event, Fetched, MAX_EPOCH_LEN, Message, NoBlock, Origin, Rates, Recovered,
-};
-pub use evidence::{Equivocation, EvidenceError};
-pub use header::{Header, Hub, SignedHeader};
-pub use job::{Done, Job, Work};
 pub use judge::{Admission, Judge};
-pub use manifest::Manifest;
 pub use mesh::Mesh;
-pub use names::{BlockHash, BlockName, Height};
-pub use report::{Counters, EpochStatus, NotReady, PeerStatus, PublishError, Status};
 pub use rhizome_codec::prepare_parity;
 pub use rhizome_link::{Offer, PeerId, Time};
+pub use rhizome_multicast::allowance::Allowance;
+pub use rhizome_multicast::backend;
+pub use rhizome_multicast::backend::{Backend, Ristretto};
+pub use rhizome_multicast::config::{Config, ConfigError, Tuning};
+pub use rhizome_multicast::event::{
+    Block, CutOff, Event, Fetched, MAX_EPOCH_LEN, Message, NoBlock, Origin, Rates, Recovered,
+};
+pub use rhizome_multicast::evidence::{Equivocation, EvidenceError};
+pub use rhizome_multicast::job::{Done, Job, Work};
+pub use rhizome_multicast::report::{
+    Counters, EpochStatus, NotReady, PeerStatus, PublishError, Status,
+};
+pub use rhizome_multicast::uplink::{Outgoing, Transmit};
 pub use rhizome_overlay::{
     AddressError, Genesis, Identity, KeyFileError, Member, MemberAddress, MemberFault, Pin, Place,
     Positions, PublicKey, Roster, RosterError, Schedule, SlotClock, Standing, SuccessionError,
     Votes, WithoutPosition, WitnessSet,
 };
-pub use spans::Span;
-pub use uplink::{Outgoing, Transmit};
-pub use wire::{Binding, Tag};
+pub use rhizome_wire::header::{Header, Hub, SignedHeader};
+pub use rhizome_wire::manifest::Manifest;
+pub use rhizome_wire::names::{BlockHash, BlockName, Height};
+pub use rhizome_wire::spans::Span;
+pub use rhizome_wire::wire;
+pub use rhizome_wire::wire::{Binding, Tag};

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use rhizome_link::{Budget, PeerId, Time};
+use rhizome_multicast::slot::{Sender, Slot, Slots};
 use rhizome_overlay::MAX_NEIGHBOURS;
+use rhizome_wire::names::BlockName;
 
-use crate::names::BlockName;
-use crate::slot::{Sender, Slot, Slots};
 use crate::table::WHOLE_BLOCK;
 
 /// With this many blocks being read, only a neighbour that has no read running may start one. So on a slow
@@ -61,9 +61,10 @@ fn take(budget: &mut Budget, now: Time, parts: u32) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use rhizome_multicast::fixtures::{at, peer};
+    use rhizome_wire::names::Height;
+
     use super::*;
-    use crate::fixtures::{at, peer};
-    use crate::names::Height;
 
     /// How many of a hundred blocks the disk is asked for at once. It answers if it `is_quick`.
     fn begun(loads: &mut Loads, asker: Sender, is_quick: bool) -> usize {

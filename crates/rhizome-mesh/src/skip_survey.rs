@@ -10,14 +10,14 @@
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
+use rhizome_wire::header::SignedHeader;
+use rhizome_wire::names::Height;
+use rhizome_wire::spans::Spans;
+use rhizome_wire::wire::{Names, NamesRequest};
 
-use crate::header::SignedHeader;
-use crate::names::Height;
 use crate::polls::Polls;
-use crate::spans::Spans;
 use crate::survey::{Sheet, Survey};
 use crate::table::{Proof, Table};
-use crate::wire::{Names, NamesRequest};
 
 /// A batch is this many blocks, or an eighth of the window if that is less.
 const BATCH: usize = 16;

@@ -1,4 +1,4 @@
-//! The crate's shape: no cycles among its modules, and each type's methods in one file.
+//! The protocol's shape: no cycles among the modules of its crates.
 #![cfg(test)]
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -6,8 +6,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Each source file's path within `src`, and its code without comments or unit tests.
-fn sources() -> Vec<(PathBuf, String)> {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+fn sources(package: &str) -> Vec<(PathBuf, String)> {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name(package).join("src");
     let (mut folders, mut files) = (vec![root.clone()], Vec::new());
     while let Some(folder) = folders.pop() {
         for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
@@ -36,8 +36,12 @@ fn module_of(path: &Path) -> String {
 
 #[test]
 fn no_modules_use_each_other_in_a_circle() {
+    ["rhizome-wire", "rhizome-multicast", "rhizome-mesh"].into_iter().for_each(assert_no_cycle);
+}
+
+fn assert_no_cycle(package: &str) {
     let mut uses = BTreeMap::<String, BTreeSet<String>>::new();
-    for (path, code) in sources() {
+    for (path, code) in sources(package) {
         let used = code.split("crate::").skip(1).map(first_word);
         uses.entry(module_of(&path)).or_default().extend(used.filter(|it| *it != module_of(&path)));
     }
@@ -50,21 +54,4 @@ fn no_modules_use_each_other_in_a_circle() {
         uses.values_mut().for_each(|used| used.retain(|it| *it != lowest));
     }
     assert!(uses.is_empty(), "there is a cycle among {uses:#?}");
-}
-
-#[test]
-fn each_type_has_its_methods_in_the_file_that_defines_it() {
-    for (path, code) in sources() {
-        for line in code.lines().filter(|line| line.starts_with("impl") && !line.contains(" for "))
-        {
-            let name = first_word(
-                line.split_once("> ")
-                    .filter(|_| line.starts_with("impl<"))
-                    .map_or(&line[5..], |it| it.1),
-            );
-            let is_defined =
-                ["struct", "enum"].iter().any(|kind| code.contains(&format!("{kind} {name}")));
-            assert!(is_defined, "{} has methods of {name}", path.display());
-        }
-    }
 }

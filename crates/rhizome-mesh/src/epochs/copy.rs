@@ -12,13 +12,13 @@ use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
 use rhizome_overlay::{PublicKey, Roster, Votes, WitnessSet};
+use rhizome_wire::names::{BlockHash, Height};
+use rhizome_wire::spans::{self, Spans};
+use rhizome_wire::wire::{Names, NamesRequest, Phase, Post};
 
 use super::epoch::Epoch;
-use crate::names::{BlockHash, Height};
 use crate::polls::Holdings;
-use crate::spans::{self, Spans};
 use crate::survey::{Sheet, Survey};
-use crate::wire::{Names, NamesRequest, Phase, Post};
 
 /// How long a witness that could take office only by closing heights waits for further members, whose names may
 /// keep those open.

@@ -2,8 +2,7 @@
 
 use bytes::{Buf, BufMut};
 use rhizome_overlay::{Genesis, PublicKey, WitnessSet};
-
-use crate::wire::{Digest, Post, take};
+use rhizome_wire::wire::{Digest, Post, take};
 
 /// Stands for no epoch, and for the parent of a founding.
 pub(super) const NONE: Digest = [0; _];

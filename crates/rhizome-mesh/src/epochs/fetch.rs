@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 use rhizome_overlay::PublicKey;
+use rhizome_wire::wire::{Digest, EPOCH_PAGE};
 
 use super::epoch::{self, Epoch};
-use crate::wire::{Digest, EPOCH_PAGE};
 
 const ASK_EVERY: Duration = Duration::from_millis(45);
 /// A member that has sent no page for this long is given up for the next.

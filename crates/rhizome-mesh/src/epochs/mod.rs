@@ -21,7 +21,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_link::{PeerId, Time};
+use rhizome_multicast::config::Config;
+use rhizome_multicast::event::{Origin, Recovered};
+use rhizome_multicast::report::EpochStatus;
 use rhizome_overlay::{Genesis, PublicKey, Roster, Standing, WitnessSet};
+use rhizome_wire::names::{BlockHash, Height};
+use rhizome_wire::spans::{self, Spans};
+use rhizome_wire::wire::{Digest, Frame, Names, Phase, Post};
 
 use self::copy::{Candidate, Copy, Legacy};
 pub use self::epoch::Epoch;
@@ -30,13 +36,7 @@ use self::fetch::Fetch;
 use self::record::Record;
 pub use self::record::saved_epoch;
 use self::roll::Roll;
-use crate::config::Config;
-use crate::event::{Origin, Recovered};
-use crate::names::{BlockHash, Height};
 use crate::polls::{Holdings, Office};
-use crate::report::EpochStatus;
-use crate::spans::{self, Spans};
-use crate::wire::{Digest, Frame, Names, Phase, Post};
 
 /// A node keeps a wish this long, or until that is in office. Otherwise quick changes of the roster would let
 /// witnesses move on to different children.

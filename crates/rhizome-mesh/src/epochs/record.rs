@@ -1,11 +1,11 @@
 //! What a disk holds of the epochs.
 
 use bytes::{Buf, BufMut, Bytes};
+use rhizome_wire::names::Height;
+use rhizome_wire::spans::Spans;
+use rhizome_wire::wire::Phase;
 
 use super::epoch::Epoch;
-use crate::names::Height;
-use crate::spans::Spans;
-use crate::wire::Phase;
 
 /// The first byte of a record, which a later layout would raise.
 const LAYOUT: u8 = 1;

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 use rhizome_overlay::PublicKey;
+use rhizome_wire::wire::Post;
 
 use crate::survey::pause_after;
-use crate::wire::Post;
 
 /// A post is acted on for this long. An older one would still be safe, but its member may be down.
 const FRESH_FOR: Duration = Duration::from_secs(3);

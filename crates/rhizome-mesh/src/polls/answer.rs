@@ -1,11 +1,11 @@
 //! What one member had when it got a poll.
 
 use rhizome_link::Time;
+use rhizome_wire::names::Height;
+use rhizome_wire::spans::{self, Span, Spans};
+use rhizome_wire::wire::{MAX_SPAN_BYTES, PollAnswer, fitting_spans};
 
 use super::holdings::Listing;
-use crate::names::Height;
-use crate::spans::{self, Span, Spans};
-use crate::wire::{MAX_SPAN_BYTES, PollAnswer, fitting_spans};
 
 #[derive(Clone)]
 pub(super) struct Answer {

@@ -1,11 +1,12 @@
 //! What this node tells others that it holds, and whether it has what they hold.
 
-use crate::config::READY_WINDOW;
+use rhizome_multicast::config::READY_WINDOW;
+use rhizome_wire::names::Height;
+use rhizome_wire::spans::{self, Span};
+use rhizome_wire::wire::MAX_HEIGHTS;
+
 use crate::gate::Gate;
-use crate::names::Height;
-use crate::spans::{self, Span};
 use crate::table::{Role, Table};
-use crate::wire::MAX_HEIGHTS;
 
 /// The heights at which this node has had blocks, highest first.
 pub(crate) struct Listing {
@@ -88,11 +89,12 @@ impl Holdings<'_> {
 
 #[cfg(test)]
 mod tests {
+    use rhizome_multicast::backend::Ristretto;
+    use rhizome_multicast::fixtures::{ME, at, config, header, identity, multicast};
+    use rhizome_wire::header::Header;
+
     use super::*;
     use crate::Recovered;
-    use crate::backend::Ristretto;
-    use crate::fixtures::{ME, at, config, header, identity, multicast};
-    use crate::header::Header;
 
     #[test]
     fn a_producer_lists_its_cancelled_block_before_the_disk_has_delivered_it() {

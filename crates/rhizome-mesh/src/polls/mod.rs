@@ -19,7 +19,13 @@ mod read;
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
+use rhizome_multicast::config::Config;
+use rhizome_multicast::neighbourhood::Neighbourhood;
+use rhizome_multicast::report::NotReady;
 use rhizome_overlay::{PublicKey, Votes};
+use rhizome_wire::names::Height;
+use rhizome_wire::spans::Spans;
+use rhizome_wire::wire::{Digest, Poll, PollAnswer, Post};
 
 use self::answer::Answer;
 pub(crate) use self::holdings::Holdings;
@@ -29,13 +35,7 @@ pub(crate) use self::panel::Office;
 use self::panel::Panel;
 pub(crate) use self::read::Word;
 use self::read::{Asker, Read, STALE_AFTER};
-use crate::config::Config;
-use crate::names::Height;
-use crate::neighbourhood::Neighbourhood;
-use crate::report::NotReady;
-use crate::spans::Spans;
 use crate::table::Table;
-use crate::wire::{Digest, Poll, PollAnswer, Post};
 
 /// How often a node polls when nobody waits for the result.
 const POLL_EVERY: Duration = Duration::from_secs(2);

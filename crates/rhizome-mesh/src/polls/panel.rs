@@ -5,12 +5,11 @@ use std::collections::BTreeSet;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rhizome_link::PeerId;
+use rhizome_multicast::config::Config;
+use rhizome_multicast::neighbourhood::Neighbourhood;
 use rhizome_overlay::{PublicKey, Roster, Standing, Votes, WitnessSet};
-
-use crate::config::Config;
-use crate::names::Height;
-use crate::neighbourhood::Neighbourhood;
-use crate::wire::{Digest, Phase, Post};
+use rhizome_wire::names::Height;
+use rhizome_wire::wire::{Digest, Phase, Post};
 
 /// Of a list of so many, more store each block than a majority needs to meet.
 const SPARES_ONE: usize = 4;

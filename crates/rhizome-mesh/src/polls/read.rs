@@ -5,16 +5,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
+use rhizome_multicast::report::NotReady;
 use rhizome_overlay::{PublicKey, Votes};
+use rhizome_wire::names::Height;
+use rhizome_wire::spans::{self, Spans};
+use rhizome_wire::wire::{MAX_SPAN_BYTES, PollAnswer};
 
 use super::answer::Answer;
 use super::holdings::Holdings;
 use super::panel::{Kind, Panel};
-use crate::names::Height;
-use crate::report::NotReady;
-use crate::spans::{self, Spans};
 use crate::survey::pause_after;
-use crate::wire::{MAX_SPAN_BYTES, PollAnswer};
 
 /// An answer of this age is of no use for being ready.
 pub(super) const STALE_AFTER: Duration = Duration::from_secs(5);

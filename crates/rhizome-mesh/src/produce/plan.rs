@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use rhizome_codec::{GENERATION_PIECES, Geometry};
-
-use crate::config::Config;
-use crate::wire::piece_wire_bytes;
+use rhizome_multicast::config::Config;
+use rhizome_wire::wire::piece_wire_bytes;
 
 /// What a node should receive at most, in multiples of the block's size.
 const BUDGET: f32 = 1.35;
@@ -84,8 +83,9 @@ pub(super) fn pace(width: usize, bits_per_s: u64, loss: f32) -> Duration {
 
 #[cfg(test)]
 mod tests {
+    use rhizome_multicast::fixtures::{PRODUCER, config, config_among};
+
     use super::*;
-    use crate::fixtures::{PRODUCER, config, config_among};
 
     #[test]
     fn a_better_link_or_a_larger_mesh_never_gets_less_parity() {

@@ -17,8 +17,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rhizome_link::Time;
-
-use crate::transfer::InFlight;
+use rhizome_multicast::transfer::InFlight;
 
 /// A block is let go this long before the uplink is free, which signing and saving it will take.
 const LEAD: Duration = Duration::from_millis(20);
@@ -129,8 +128,9 @@ impl<T> BlockQueue<T> {
 
 #[cfg(test)]
 mod tests {
+    use rhizome_multicast::fixtures::at;
+
     use super::*;
-    use crate::fixtures::at;
 
     const SENDING: Duration = Duration::from_millis(400);
 

@@ -11,13 +11,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rhizome_link::{Budget, PeerId, Time};
+use rhizome_multicast::backend::Backend;
+use rhizome_multicast::config::Config;
+use rhizome_multicast::slot::{Slot, Slots};
+use rhizome_wire::names::BlockName;
+use rhizome_wire::wire::{Flood, Query};
 
 use super::{Forged, GIVE_UP_AFTER};
-use crate::backend::Backend;
-use crate::config::Config;
-use crate::names::BlockName;
-use crate::slot::{Slot, Slots};
-use crate::wire::{Flood, Query};
 
 /// How many queries a member may have passed on to the whole mesh in a second.
 const FLOODS_PER_SECOND: u32 = 4;

@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_link::Time;
+use rhizome_multicast::backend::Backend;
+use rhizome_multicast::neighbours::Neighbours;
+use rhizome_multicast::slot::{Slot, SlotSet, Slots};
+use rhizome_multicast::transfer::Assembly;
+use rhizome_multicast::uplink::Uplink;
+use rhizome_wire::header::SignedHeader;
+use rhizome_wire::names::BlockName;
+use rhizome_wire::wire::{Flood, Frame, Query, Tag};
 
 use super::wait::Wait;
-use crate::backend::Backend;
-use crate::header::SignedHeader;
-use crate::names::BlockName;
-use crate::neighbours::Neighbours;
-use crate::slot::{Slot, SlotSet, Slots};
-use crate::transfer::Assembly;
-use crate::uplink::Uplink;
-use crate::wire::{Flood, Frame, Query, Tag};
 
 /// Queries and offers are repeated at this interval, against loss.
 const REPEAT_EVERY: Duration = Duration::from_millis(100);

@@ -1,13 +1,13 @@
 //! What queries can make a node do.
 
 use rhizome_link::PeerId;
+use rhizome_multicast::backend::{Ristretto, Signatures};
+use rhizome_multicast::event::Recovered;
+use rhizome_multicast::fixtures::{ME, at, config, header, identity, multicast, peer};
+use rhizome_wire::wire::{Flood, Frame};
 
 use super::floods::FLOOD_BURST;
 use super::*;
-use crate::backend::{Ristretto, Signatures};
-use crate::event::Recovered;
-use crate::fixtures::{ME, at, config, header, identity, multicast, peer};
-use crate::wire::{Flood, Frame};
 
 /// A node that holds no block, usually with three neighbours.
 struct Node {

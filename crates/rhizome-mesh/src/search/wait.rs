@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use rhizome_link::Time;
+use rhizome_multicast::slot::{Slot, SlotSet};
+use rhizome_wire::wire::Flood;
 
 use super::GIVE_UP_AFTER;
 use super::one::KEPT_FOR;
-use crate::slot::{Slot, SlotSet};
-use crate::wire::Flood;
 
 /// How long a node asks only its store and its neighbours, before it floods the query to the whole
 /// mesh.

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rhizome_link::Time;
+use rhizome_wire::names::Height;
 
 use crate::inventories::Inventories;
-use crate::names::Height;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 

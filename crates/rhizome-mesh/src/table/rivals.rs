@@ -13,12 +13,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rhizome_link::Time;
+use rhizome_multicast::backend::Backend;
+use rhizome_multicast::transfer::{Assembly, Stage, Transfer};
+use rhizome_multicast::transfers::Transfers;
+use rhizome_wire::names::{BlockName, Height};
 
 use super::Table;
-use crate::backend::Backend;
-use crate::names::{BlockName, Height};
-use crate::transfer::{Assembly, Stage, Transfer};
-use crate::transfers::Transfers;
 
 /// The lowest are forgotten first. No host's window has nearly as many heights.
 const MAX_RIVALS: usize = 4096;

@@ -15,9 +15,8 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use rhizome_link::Time;
-
-use crate::header::SignedHeader;
-use crate::names::Height;
+use rhizome_wire::header::SignedHeader;
+use rhizome_wire::names::Height;
 
 /// How long a full table waits for a proof before it reports a skip as a gap.
 const WAIT: Duration = Duration::from_secs(5);

@@ -1,0 +1,366 @@
+//! A block's way between the table, its transfer and the disk.
+
+use std::time::Duration;
+
+use rhizome_link::{PeerId, Time};
+use rhizome_multicast::backend::Backend;
+use rhizome_multicast::event::{Block, Event};
+use rhizome_multicast::intake::Fate;
+use rhizome_multicast::job::BlockId;
+use rhizome_multicast::multicast::Multicast;
+use rhizome_multicast::output::{Output, Report};
+use rhizome_multicast::score::Observation;
+use rhizome_multicast::slot::Sender;
+use rhizome_multicast::time::{LIVE_FOR, Timer};
+use rhizome_multicast::transfer::Transfer;
+use rhizome_wire::header::SignedHeader;
+use rhizome_wire::names::{BlockName, Height};
+use rhizome_wire::wire::{Feedback, Frame, PieceHead};
+
+use super::Mesh;
+use crate::answers;
+use crate::polls::Holdings;
+use crate::table::{self, Dispute, Entry, Role};
+
+impl<B: Backend> Mesh<B> {
+    /// Passes the table's changes on to the components that they concern.
+    pub(super) fn follow_table(&mut self, now: Time) {
+        while let Some(change) = self.table.poll_change() {
+            match change {
+                table::Change::Opened(id) => {
+                    // The pruning that a block causes reaches the disk before the block does.
+                    self.table.trim(now, &self.inventories, &mut self.multicast);
+                    self.read_early_frames(now, id.height);
+                }
+                table::Change::Missed(heights) => {
+                    let (from, to) = (heights.start().0, heights.end().0);
+                    tracing::warn!(from, to, "the watermark has passed these heights undelivered");
+                    self.multicast.out.counters.misses += 1;
+                }
+                table::Change::Live(id, born) => self.go_live(now, id, born),
+                table::Change::Closed(id) => self.producer.handle_closed(id),
+                table::Change::Conflict(first, second) => self.multicast.out.report_conflict(
+                    &first,
+                    &second,
+                    &self.multicast.around.neighbours,
+                ),
+                table::Change::Event(Event::Rival(block)) => {
+                    let height = block.header.height();
+                    self.multicast.out.events.push_back(Event::Rival(block));
+                    self.cancel_second(now, height);
+                }
+                table::Change::Event(event) => self.multicast.out.events.push_back(event),
+            }
+        }
+    }
+
+    pub(super) fn handle_report(&mut self, now: Time, report: Report) {
+        match report {
+            Report::Decoded { block: id, offset, bytes, lacking, live } => {
+                let block = self.multicast.transfers.find(id).map(Transfer::block);
+                if block.is_some_and(|block| self.table.wants(block.header())) {
+                    let chunk = Event::Chunk { height: id.height, offset, bytes, lacking, live };
+                    self.multicast.out.events.push_back(chunk);
+                }
+            }
+            Report::SecondManifest(id) => {
+                // Any member can sign a header that is not listed, so its manifests dispute nothing.
+                let is_listed = self.table.attempt(id.height) == Some(id);
+                if is_listed && self.table.dispute(id.height, Dispute::SameBlock) {
+                    self.multicast.out.counters.producer_faults += 1;
+                }
+            }
+            Report::Hopeless(id) => self.table.close(now, id, &mut self.multicast),
+        }
+    }
+
+    pub(super) fn handle_header(
+        &mut self,
+        now: Time,
+        from: Sender,
+        age: Option<Duration>,
+        bytes: &[u8],
+    ) {
+        let Mesh { table, multicast, .. } = self;
+        let born = multicast
+            .around
+            .neighbours
+            .get(from.slot)
+            .and_then(|sender| sender.date_header(now, age));
+        match SignedHeader::parse(bytes) {
+            Ok(header) => self.gate.handle_header(now, from, (header, born), table, multicast),
+            Err(_) => multicast.out.observe(from.id, Observation::Malformed),
+        }
+    }
+
+    pub(super) fn list(&mut self, now: Time, header: SignedHeader, born: Option<Time>) {
+        // A height that is being signed here is listed once the disk has saved its block.
+        let is_open = self.table.listed(header.height()).is_some()
+            || !self.producer.is_signing(header.height());
+        // The roster may have changed while the header was being verified, or was waiting.
+        if is_open && header.fields().fits(&self.multicast.config.roster) {
+            if self.table.lacks(header.height()) && self.would_be_second(&header) {
+                self.table.cancel(now, header.name(), &mut self.multicast);
+            }
+            self.table.list(now, header, born, &mut self.multicast);
+            self.follow_table(now);
+        }
+    }
+
+    /// Sends a block down the trees, as published at `born`.
+    pub(super) fn go_live(&mut self, now: Time, id: BlockId, born: Time) {
+        let listed =
+            self.table.listed(id.height).filter(|_| self.table.attempt(id.height) == Some(id));
+        // A block that was listed before it was born is being sent again.
+        let is_new = listed.is_some_and(|entry| born <= entry.listed_at);
+        self.multicast.go_live(now, id, born, is_new);
+    }
+
+    fn read_early_frames(&mut self, now: Time, height: Height) {
+        self.multicast.out.review_at_once(now);
+        let senders = self
+            .multicast
+            .around
+            .neighbours
+            .iter()
+            .map(|(slot, neighbour)| Sender { slot, id: neighbour.id });
+        for from in senders.collect::<Vec<_>>() {
+            for payload in self.multicast.intake.take_early_frames(from.slot, height) {
+                self.handle_data(now, from, &payload);
+            }
+        }
+    }
+
+    pub(super) fn handle_data(&mut self, now: Time, from: Sender, payload: &[u8]) {
+        let table = &self.table;
+        let fate = self.multicast.handle_data(now, from, payload, |height| table.listing(height));
+        let Multicast { around, out, .. } = &mut self.multicast;
+        // The sender has not heard of the cancellation, and may be pushing without feedback.
+        if fate == Fate::Cancelled
+            && let Ok(Frame::Piece(PieceHead { height, left: 0, .. }, _)) = Frame::parse(payload)
+            && let Some(entry) = table.listed(height)
+        {
+            answers::cancellation(now, from.slot, &entry.header, around, &mut out.uplink);
+        }
+        if fate == Fate::Innovative {
+            self.fetcher.record_piece(from.slot);
+        }
+    }
+
+    pub(super) fn handle_feedback(
+        &mut self,
+        now: Time,
+        from: Sender,
+        number: u64,
+        feedback: &Feedback,
+    ) {
+        let (height, tag) = (feedback.height, feedback.tag);
+        let sought = self.searches.handle_feedback(now, from.slot, height, tag);
+        if let Some(name) = sought {
+            self.search(now, name);
+        }
+        let Mesh { table, inventories, .. } = self;
+        let Multicast { transfers, around, out: Output { uplink, events, .. }, .. } =
+            &mut self.multicast;
+        // Whoever asks by hash cannot wait for a stranded block's turn.
+        if sought.is_none()
+            && self.producer.handle_feedback(
+                now,
+                height,
+                (table, transfers),
+                inventories,
+                &around.neighbours,
+            )
+        {
+            return;
+        }
+        let transfer = transfers.tagged(height, tag).and_then(|id| transfers.find_mut(id));
+        let Some(transfer) = transfer.filter(|transfer| {
+            !transfer.block().is_withheld()
+                || self.searches.contains(transfer.block().header().name())
+        }) else {
+            let stored = answers::feedback(now, from, feedback, (table, transfers), around, uplink);
+            let read = stored.filter(|header| {
+                self.loads.begin(now, header.name(), header.fields().geometry.sources(), from)
+            });
+            return events.extend(read.map(|header| Event::Load { name: header.name() }));
+        };
+        if feedback.generations().end > transfer.block().geometry().generations() {
+            return;
+        }
+        let waits = transfer.handle_feedback(now, from.slot, number, feedback, around, uplink);
+        if !transfer.peers().contains(from.slot)
+            && feedback.reports.iter().any(|report| report.is_requested())
+        {
+            // Empty ranks make the neighbour ask elsewhere without waiting for a timeout.
+            answers::ranks(now, from.slot, transfer.block().header(), false, around, uplink);
+        }
+        if waits.is_some() {
+            around.neighbours.record_backlog(from.slot, feedback.backlog);
+        }
+        if waits == Some(true) {
+            self.multicast.intake.hurry();
+        }
+    }
+
+    pub(super) fn hashed(&mut self, now: Time, id: BlockId, matches: bool) {
+        let Some(block) = self.multicast.transfers.find(id).map(Transfer::block) else { return };
+        let (name, counters) = (block.header().name(), &mut self.multicast.out.counters);
+        if !matches {
+            // Every piece was verified, so the producer forged some or signed a false hash.
+            counters.producer_faults += 1;
+        } else if self.table.wants(block.header()) {
+            counters.caught_up_blocks += u64::from(block.born().is_none());
+            if block.is_live(now) {
+                self.multicast.overlay.record_live_block(now);
+            }
+        } else if block.is_own() {
+            let is_listed = self.table.attempt(id.height) == Some(id);
+            if !is_listed {
+                self.table.hand_rival(block.to_block(), true);
+            }
+        } else if !self.searches.is_own(name) {
+            counters.blocks_relayed_by_hash += 1;
+        }
+        self.table.handle_hashed(now, id, matches, &mut self.multicast);
+        self.search(now, name);
+    }
+
+    /// The disk's answer to [`Event::Complete`]. A refused block is offered again later.
+    pub fn handle_stored(&mut self, now: Time, height: Height, stored: bool) {
+        self.table.handle_stored(now, height, stored, &mut self.multicast);
+        self.polls.review(now, &Holdings { table: &self.table, gate: &self.gate });
+    }
+
+    /// The disk's answer to [`Event::Rival`]. If the height has no other block, a refused one is sought again.
+    pub fn handle_rival_stored(&mut self, now: Time, name: BlockName, stored: bool) {
+        self.table.handle_rival_stored(now, name, stored);
+        self.polls.review(now, &Holdings { table: &self.table, gate: &self.gate });
+    }
+
+    /// The disk's answer to [`Event::Epoch`]. After a failure, a restart may find the new record or the old.
+    pub fn handle_epoch_saved(&mut self, now: Time, saved: bool) {
+        self.epochs.handle_saved(now, saved);
+        self.multicast.out.timers.advance(Timer::Upkeep, now);
+    }
+
+    /// The disk's answer to [`Event::Load`]. A block that is missing or damaged is fetched again.
+    pub fn handle_loaded(&mut self, now: Time, name: BlockName, stored: Option<Block>) {
+        let stored = stored.filter(|block| block.name() == name && block.is_whole());
+        let asker =
+            self.loads.end(name).and_then(|id| self.multicast.around.neighbours.slot_of(id));
+        // A block that is kept for no peer would be the first to be evicted, before its offer is answered.
+        let asker = asker.or(self.searches.reader(name));
+        if let Some(block) = stored.as_ref().filter(|_| self.searches.is_own(name)) {
+            self.table.record_rival(&block.header);
+            self.table.handle_rival_stored(now, name, true);
+        }
+        let is_sought = self.searches.handle_loaded(now, name, stored.as_ref());
+        let is_held = self.table.check_held(now, name, stored.as_ref(), &mut self.multicast);
+        let is_resent = self.producer.handle_loaded(name);
+        match stored {
+            Some(block) if is_held && is_resent => {
+                self.open_own(now, block.header.clone(), block.bytes());
+                self.handle_saved(now, name.height, true);
+            }
+            // A wanted block that the host has after all goes through `Event::Complete`, and is held.
+            Some(block) if is_held || is_sought || self.table.wants(&block.header) => {
+                self.table.load(now, block, asker, &mut self.multicast)
+            }
+            _ => {}
+        }
+        self.search(now, name);
+    }
+
+    /// Reviews each transfer, scores its peers, and drops what is no longer needed.
+    pub(super) fn review_blocks(&mut self, now: Time) {
+        let table = &mut self.table;
+        let Multicast { transfers, around, out, .. } = &mut self.multicast;
+        let mut conducts = Vec::new();
+        transfers.iter_mut().for_each(|transfer| {
+            if transfer.review_seeding(now, around, &mut out.uplink) {
+                out.review_at_once(now);
+            }
+            transfer.exchange_leftovers(now, around, &mut out.uplink);
+            let (id, distance) = (transfer.block().id(), transfer.block().distance());
+            conducts
+                .extend(transfer.poll_conduct(now, around).map(|conduct| (id, distance, conduct)));
+        });
+        for (id, distance, conduct) in conducts {
+            // Honest neighbours seem silent or late if they have another block, or are waiting.
+            let is_disputed = table.listed(id.height).is_some_and(Entry::is_disputed);
+            if !is_disputed && table.position().is_near(distance) {
+                out.observations.extend(conduct);
+            }
+        }
+        self.settle(now);
+        let Multicast { intake, transfers, around, out, .. } = &mut self.multicast;
+        intake.expire(now, transfers, around, out);
+        let Mesh { table, multicast, .. } = self;
+        table.expire(now, |name| self.searches.needs_transfer(now, name), multicast);
+        table.trim(now, &self.inventories, multicast);
+        self.follow_table(now);
+    }
+
+    /// The header that this node goes by for a height.
+    pub fn header(&self, height: Height) -> Option<&SignedHeader> {
+        self.table.listed(height).map(|entry| &entry.header)
+    }
+
+    /// Whether this height has left the window, so that no block is ever taken for it again.
+    pub fn is_closed(&self, height: Height) -> bool {
+        height <= self.table.floor()
+    }
+
+    /// Whether the host has stored this very block, and still has it as far as this node knows.
+    pub fn holds(&self, name: BlockName) -> bool {
+        self.table.held(name).is_some()
+    }
+
+    /// Whether this block goes to the host as its height's own, by [`Event::Complete`], or has done so.
+    pub fn wants(&self, header: &SignedHeader) -> bool {
+        self.table.wants(header)
+    }
+
+    /// Whether this node knows of a block at this height, wants it, and does not hold it.
+    pub fn is_fetching(&self, height: Height) -> bool {
+        self.table.listed(height).is_some_and(Entry::is_lacking)
+    }
+
+    /// Whether a block that this node wants is being stored, or a neighbour has all of it.
+    /// A block that is still live counts as offered, since inventories lag behind headers. So
+    /// does one whose header has yet to come, or waits for the judge.
+    pub fn is_coming(&self, now: Time, height: Height) -> bool {
+        if self.table.lacks(height) {
+            // Beyond the horizon, one hostile producer could offer any height.
+            return if height <= self.table.position().limit() {
+                self.gate.may_admit(height).unwrap_or_else(|| {
+                    !self.table.seems_excluded(height)
+                        && self.inventories.may_be_on_offer(now, height)
+                })
+            } else {
+                self.inventories.do_most_offer(height)
+            };
+        }
+        let wanted = self.table.listed(height).filter(|entry| entry.role == Role::Wanted);
+        wanted.is_some_and(|entry| {
+            (entry.is_lacking()
+                && entry.transfer(&self.multicast.transfers).is_some_and(Transfer::has_holder))
+                || now - entry.listed_at < LIVE_FOR
+                || self.inventories.is_on_offer(height)
+        })
+    }
+
+    /// How long ago its producer began to send a block that is in memory, going by the ages and
+    /// round trips that neighbours reported. `None` for a block that was fetched later.
+    pub fn age(&self, now: Time, height: Height) -> Option<Duration> {
+        Some(now - self.table.listed(height)?.block(&self.multicast.transfers)?.born()?)
+    }
+
+    /// The block that a piece on the link with this neighbour belongs to, if it is in memory. A piece
+    /// names only its height, which two blocks may share.
+    pub fn block_of(&mut self, peer: PeerId, head: PieceHead) -> Option<BlockName> {
+        let slot = self.multicast.around.neighbours.slot_of(peer)?;
+        Some(self.multicast.intake.route(slot, head, &self.multicast.transfers)?.header().name())
+    }
+}

@@ -1,0 +1,177 @@
+//! Blocks that are sought or cancelled by hash.
+
+use std::collections::BTreeSet;
+
+use rhizome_link::Time;
+use rhizome_multicast::backend::Backend;
+use rhizome_multicast::event::{Event, Fetched, NoBlock};
+use rhizome_multicast::job::Task;
+use rhizome_multicast::multicast::Multicast;
+use rhizome_multicast::score::Observation;
+use rhizome_multicast::slot::Sender;
+use rhizome_wire::header::SignedHeader;
+use rhizome_wire::names::{BlockName, Height};
+use rhizome_wire::wire::{Frame, Query};
+
+use super::Mesh;
+use crate::answers;
+use crate::search::Forged;
+
+impl<B: Backend> Mesh<B> {
+    /// Starts to look for one particular block: in the host's store, at the neighbours and then
+    /// anywhere in the mesh. Within 5 s [`poll_fetched`](Mesh::poll_fetched) gives one answer for all the
+    /// calls that were made meanwhile. Many searches take turns, and one that is begun again within a
+    /// second keeps its place in line and what has come. This undoes a cancel, except of this node's own stored block.
+    pub fn fetch(&mut self, now: Time, name: BlockName) {
+        self.table.record_request(name);
+        // A producer reads its own cancelled block without sending it.
+        if let Some(entry) = self.table.listed(name.height).filter(|entry| entry.is_delivered)
+            && entry.header.name() == name
+            && !self.table.is_own(&entry.header)
+        {
+            let header = entry.header.clone();
+            self.table.resume(now, &header, &mut self.multicast);
+        }
+        self.searches.begin(now, name, &self.multicast.transfers);
+        self.search(now, name);
+    }
+
+    /// Shows the gate the header of a block that the host has by hash, as a neighbour would, unless its
+    /// height has a header. The gate keeps no such header waiting, so the host calls this again later.
+    pub fn propose_header(&mut self, header: SignedHeader) {
+        if self.table.lacks(header.height()) && header.fields().fits(&self.multicast.config.roster)
+        {
+            self.multicast.out.tasks.push_back(Task::Header {
+                from: self.multicast.around.me,
+                header,
+                born: None,
+            });
+        }
+    }
+
+    /// The next call to [`fetch`](Mesh::fetch) that has ended, with or without the block.
+    pub fn poll_fetched(&mut self) -> Option<Fetched> {
+        self.searches.poll_fetched()
+    }
+
+    /// Stops sending and receiving a block at once. From now on it moves only if it is asked for by hash,
+    /// even if its header has yet to come. A block of this node's own still reaches the host, which may be
+    /// its only holder.
+    pub fn cancel(&mut self, now: Time, name: BlockName) {
+        self.searches.end(now, name, Err(NoBlock::Unknown));
+        let unfinished = self.producer.unfinished(name, &self.multicast.transfers);
+        if let Some(header) = self.table.cancel(now, name, &mut self.multicast) {
+            for (slot, _) in self.multicast.around.neighbours.iter() {
+                answers::cancellation(
+                    now,
+                    slot,
+                    &header,
+                    &self.multicast.around,
+                    &mut self.multicast.out.uplink,
+                );
+            }
+            self.producer.handle_cancelled(now, name.height, &self.table);
+        }
+        if let Some((header, generators, bytes)) = unfinished {
+            let id = self.table.open(now, header, generators, &mut self.multicast);
+            self.table.alter(id, &mut self.multicast.transfers, |transfer| {
+                self.producer.begin_withheld(transfer, bytes)
+            });
+            self.multicast.out.review_at_once(now);
+        }
+        self.follow_table(now);
+    }
+
+    pub(super) fn handle_query(&mut self, now: Time, from: Sender, query: Query) {
+        match self.searches.handle_query::<B>(now, &self.multicast.config, from, query) {
+            Ok(()) => self.search(now, query.name),
+            Err(Forged) => self.cut_off_forger(now, from.id),
+        }
+    }
+
+    pub(super) fn handle_offer(&mut self, now: Time, from: Sender, hops: u8, header: &[u8]) {
+        let Ok(header) = SignedHeader::parse(header) else {
+            return self.observe(now, from.id, Observation::Malformed);
+        };
+        match self.searches.handle_offer::<B>(&self.multicast.config, from.slot, hops, header) {
+            Ok(Some(name)) => self.search(now, name),
+            Ok(None) => {}
+            Err(Forged) => self.cut_off_forger(now, from.id),
+        }
+    }
+
+    /// Sends the generators of a block that this node has offered, or reads them from the disk
+    /// for when the neighbour asks again.
+    pub(super) fn handle_generators_request(&mut self, now: Time, from: Sender, name: BlockName) {
+        let in_memory =
+            self.multicast.transfers.named(name).map(|entry| entry.block().generators());
+        let mut known = in_memory
+            .chain(self.searches.generators(name))
+            .filter(|generators| !generators.is_empty())
+            .peekable();
+        if known.peek().is_none() && self.loads.begin(now, name, usize::MAX, from) {
+            self.multicast.out.events.push_back(Event::Load { name });
+        }
+        for generators in known.collect::<BTreeSet<_>>() {
+            if self.multicast.out.uplink.allow_reply(now, from.slot) {
+                self.multicast
+                    .out
+                    .uplink
+                    .queue_control(from.id, &Frame::Generators(name, generators));
+            }
+        }
+    }
+
+    pub(super) fn review_inquiries(&mut self, now: Time) {
+        let stuck = self.fetcher.stuck(
+            now,
+            (&self.table, &self.multicast.transfers),
+            &self.inventories,
+            &self.gate,
+        );
+        self.inquiries.handle_upkeep(now, &stuck, &self.polls, &self.searches);
+        let mut sought = self.inquiries.poll_sought(now, &self.polls, &mut self.table);
+        sought.extend(self.inquiries.seek(now, self.epochs.names_to_copy(&stuck), &mut self.table));
+        sought.extend(self.table.poll_unstored_rivals(now));
+        for name in sought {
+            self.searches.begin_unasked(now, name, &self.multicast.transfers);
+        }
+        for (member, request) in self.inquiries.poll_round(now, &self.polls) {
+            self.multicast.ask(now, member, &Frame::NamesRequest(request));
+        }
+    }
+
+    pub(super) fn review_searches(&mut self, now: Time) {
+        if self.searches.has_own() && self.readiness(now).is_err() {
+            self.searches.record_doubt();
+        }
+        let searches = &mut self.searches;
+        let Multicast { config, transfers, around, out, .. } = &mut self.multicast;
+        for name in
+            searches.handle_upkeep(now, config, transfers, &around.neighbours, &mut out.uplink)
+        {
+            self.search(now, name);
+        }
+    }
+
+    pub(super) fn search(&mut self, now: Time, name: BlockName) {
+        self.searches.advance(now, name, &self.gate, &mut self.table, &mut self.multicast);
+        self.follow_table(now);
+    }
+
+    /// The host is handed a rival, so the height's listed block need not come any further.
+    pub(super) fn cancel_second(&mut self, now: Time, height: Height) {
+        if let Some(entry) = self.table.listed(height)
+            && entry.is_lacking()
+            && !entry.is_delivered
+            && self.would_be_second(&entry.header)
+        {
+            self.cancel(now, entry.header.name());
+        }
+    }
+
+    /// Whether the host has a rival of this block, and has neither published this one nor asked for it.
+    pub(super) fn would_be_second(&self, header: &SignedHeader) -> bool {
+        self.table.follows_rival(header) && !self.searches.is_for_host(header.name())
+    }
+}

@@ -1,0 +1,225 @@
+//! Takes each frame to the component that it concerns.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use rhizome_link::{DirectHead, PeerId, Route, Time};
+use rhizome_multicast::backend::Backend;
+use rhizome_multicast::event::{Event, Message, ReplyPath};
+use rhizome_multicast::messages::Direct;
+use rhizome_multicast::multicast::Multicast;
+use rhizome_multicast::output::Output;
+use rhizome_multicast::score::Observation;
+use rhizome_multicast::slot::Sender;
+use rhizome_wire::wire::{Frame, max_frame_len};
+
+use super::Mesh;
+use crate::answers;
+use crate::comparisons::{self};
+use crate::polls::Holdings;
+
+impl<B: Backend> Mesh<B> {
+    /// Takes in one UDP datagram, which it decrypts in place.
+    pub fn handle_datagram(&mut self, now: Time, from: impl Into<Route>, datagram: &mut [u8]) {
+        if let Some((peer, number, payload)) = self.open(now, from, datagram) {
+            self.handle_payload(now, peer, number, &payload);
+        }
+    }
+
+    /// Says that every datagram which reached the socket before `at` has been taken in. Call it before
+    /// each datagram with its time of arrival, and with the time now whenever the socket is empty.
+    ///
+    /// A node that is far behind its socket sends no pieces, since any neighbour may have sent bad
+    /// ones. Without this call the mesh assumes that datagrams never wait.
+    pub fn set_read_through(&mut self, at: Time) {
+        self.multicast.around.socket.set_read_through(at);
+    }
+
+    /// The first half of [`handle_datagram`](Mesh::handle_datagram), for those who want to see
+    /// the frames. Gives the neighbour, the packet's number and its payload.
+    pub fn open<'a>(
+        &mut self,
+        now: Time,
+        from: impl Into<Route>,
+        datagram: &'a mut [u8],
+    ) -> Option<(PeerId, u64, Cow<'a, [u8]>)> {
+        if let Some(head) = DirectHead::parse(datagram) {
+            let Multicast { messages, config, around, out: Output { uplink, .. }, .. } =
+                &mut self.multicast;
+            let direct =
+                messages.handle_datagram(now, (from, head, datagram), config, around, uplink)?;
+            self.handle_direct(now, direct);
+            return None;
+        }
+        let incoming = self.multicast.overlay.handle_datagram(now, from, datagram);
+        self.follow_overlay(now);
+        if let Some(stray) = self.multicast.overlay.poll_stray() {
+            self.multicast.intake.handle_stray(
+                self.multicast.around.socket.read_through(now),
+                &stray,
+                &self.multicast.transfers,
+            );
+        }
+        incoming.map(|incoming| (incoming.peer, incoming.number, incoming.payload))
+    }
+
+    fn handle_direct(&mut self, now: Time, Direct { from, path, frame }: Direct) {
+        if let Ok(frame) = Frame::parse(&frame) {
+            self.handle_members_frame(now, (from, path), frame);
+        }
+    }
+
+    /// Takes in a message, a question or an answer, whether it has come by link or directly.
+    fn handle_members_frame(&mut self, now: Time, from: (PeerId, ReplyPath), frame: Frame<'_>) {
+        let ((peer, path), key) = (from, self.multicast.config.roster.member(from.0).key);
+        match frame {
+            Frame::Message(bytes) => {
+                let bytes = Bytes::copy_from_slice(bytes);
+                self.multicast.out.events.push_back(Event::Message(Message {
+                    from: key,
+                    bytes,
+                    path,
+                }));
+            }
+            Frame::Poll(poll) => self.handle_poll(now, from, poll),
+            Frame::PollAnswer(answer) => {
+                self.epochs.handle_post(now, key, answer.post);
+                self.polls.handle_answer(
+                    now,
+                    peer,
+                    &answer,
+                    &Holdings { table: &self.table, gate: &self.gate },
+                );
+            }
+            Frame::Names(names) => {
+                self.epochs.handle_names(now, (peer, key), &names);
+                self.skip_survey.handle_names(peer, &names);
+                self.inquiries.handle_names(peer, &names);
+            }
+            Frame::RollCall => self.multicast.answer(now, from, &Frame::Post(self.epochs.post())),
+            Frame::Post(post) => self.epochs.handle_post(now, key, post),
+            Frame::EpochRequest { epoch, page } => {
+                if let Some(bytes) = &self.epochs.page(epoch, page) {
+                    self.multicast.answer(now, from, &Frame::EpochPage { epoch, page, bytes });
+                }
+            }
+            Frame::EpochPage { epoch, page, bytes } => {
+                self.epochs.handle_page(now, key, (epoch, page), bytes)
+            }
+            Frame::NamesRequest(request) => {
+                let epoch = (self.epochs.post(), self.epochs.closed());
+                if let Some(names) = answers::names(&request, epoch, &self.table) {
+                    self.multicast.answer(now, from, &Frame::Names(names));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// The second half of [`handle_datagram`](Mesh::handle_datagram).
+    pub fn handle_payload(&mut self, now: Time, peer: PeerId, number: u64, payload: &[u8]) {
+        let Some(slot) = self.multicast.around.neighbours.slot_of(peer) else { return };
+        self.multicast.around.neighbours.record_packet(now, slot, number);
+        // Refuse a frame above the MTU. Queues are bounded in frames, not bytes, and IP
+        // fragmentation would let each be forty times as long.
+        let fits = payload.len() <= max_frame_len(self.multicast.config.roster.mtu());
+        let (true, Ok(frame)) = (fits, Frame::parse(payload)) else {
+            self.multicast.out.counters.malformed_frames += 1;
+            return self.observe(now, peer, Observation::Malformed);
+        };
+        match frame {
+            Frame::Piece(..) => {}
+            Frame::Manifest { .. } => {
+                self.multicast.out.counters.manifest_bytes += payload.len() as u64
+            }
+            _ => self.multicast.out.counters.control_bytes += payload.len() as u64,
+        }
+        let from = Sender { slot, id: peer };
+        let neighbours = &self.multicast.around.neighbours;
+        let is_heeded = neighbours.heeds(slot, &frame)
+            || self.searches.heeds_follower(
+                now,
+                slot,
+                &frame,
+                &self.multicast.transfers,
+                neighbours,
+            );
+        match frame {
+            _ if !is_heeded => {}
+            Frame::Header { .. } | Frame::Manifest { .. }
+                if self.multicast.around.scores.is_muted(now, peer) => {}
+            _ if !self.multicast.around.neighbours.allow_frame(now, slot, &frame) => {}
+            Frame::Piece(head, _) => {
+                let spacing =
+                    self.multicast.around.piece_spacing(self.multicast.config.roster.width());
+                self.multicast.around.neighbours.record_run(now, slot, head.left, spacing);
+                self.handle_data(now, from, payload);
+            }
+            Frame::Manifest { .. } => self.handle_data(now, from, payload),
+            Frame::Feedback(feedback) => self.handle_feedback(now, from, number, &feedback),
+            Frame::Header { age, header } => self.handle_header(now, from, age, header),
+            Frame::HeaderRequest(heights) => answers::headers(
+                now,
+                from,
+                &heights,
+                (&self.table, &self.multicast.transfers),
+                &mut self.multicast.out.uplink,
+            ),
+            Frame::Fingerprints(all) => {
+                let table = &mut self.table;
+                let Multicast { around, out: Output { uplink, .. }, .. } = &mut self.multicast;
+                comparisons::handle_fingerprints(now, from, &all, table, &around.neighbours, uplink)
+            }
+            Frame::Adverts(all) => {
+                all.into_iter().for_each(|advert| self.multicast.handle_advert(now, slot, advert))
+            }
+            Frame::Backlist(page) => {
+                self.inventories
+                    .backlists()
+                    .handle_page(slot, page, |height| self.table.lacks(height))
+            }
+            Frame::Inventory(inventory) if !self.multicast.around.neighbours.is_source(slot) => {
+                self.inventories.backlists().handle_follower(slot, inventory)
+            }
+            Frame::Inventory(inventory) => self.inventories.handle_inventory(now, slot, inventory),
+            Frame::Bulletins(bulletins) => {
+                let roster = &self.multicast.config.roster;
+                if self.bulletins.handle_bulletins::<B>(now, slot, bulletins, roster).is_err() {
+                    self.cut_off_forger(now, peer);
+                }
+            }
+            Frame::BulletinRequest(request) => {
+                let (roster, uplink) =
+                    (&self.multicast.config.roster, &mut self.multicast.out.uplink);
+                self.bulletins.handle_request(now, from, &request, roster, uplink);
+            }
+            Frame::Unknown { .. } => self.observe(now, peer, Observation::Useless),
+            Frame::Query(query) => self.handle_query(now, from, query),
+            Frame::Offer { hops, header } => self.handle_offer(now, from, hops, header),
+            Frame::GeneratorsRequest(name) => self.handle_generators_request(now, from, name),
+            Frame::Generators(name, generators) => {
+                self.searches.handle_generators(slot, name, generators);
+                self.search(now, name);
+            }
+            Frame::Message(_) if !self.multicast.messages.allow_message(now, peer) => {}
+            Frame::Message(_)
+            | Frame::Poll(_)
+            | Frame::PollAnswer(_)
+            | Frame::RollCall
+            | Frame::Post(_)
+            | Frame::EpochRequest { .. }
+            | Frame::EpochPage { .. }
+            | Frame::NamesRequest(_)
+            | Frame::Names(_) => self.handle_members_frame(now, (peer, ReplyPath::Link), frame),
+            Frame::Forward(datagram) => {
+                let Multicast { messages, overlay, config, around, .. } = &mut self.multicast;
+                let locate = |member| overlay.addresses(member);
+                let reply = messages.handle_forward(now, (peer, datagram), locate, config, around);
+                if let Some(reply) = reply {
+                    self.handle_direct(now, reply);
+                }
+            }
+        }
+        self.settle(now);
+    }
+}

@@ -1,0 +1,305 @@
+//! The node's state machine: it takes each input to the components that it concerns, in the right order.
+
+mod blocks;
+mod by_hash;
+mod frames;
+#[cfg(feature = "hostile")]
+mod hostile;
+mod operator;
+mod peers;
+mod position;
+mod publishing;
+mod readiness;
+mod witnesses;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use rhizome_link::Time;
+use rhizome_multicast::backend::{Backend, Verdict};
+use rhizome_multicast::config::{Config, ConfigError};
+use rhizome_multicast::event::{Event, Recovered};
+use rhizome_multicast::job::{Done, Job, Opened, Outcome, Task};
+use rhizome_multicast::multicast::Multicast;
+use rhizome_multicast::time::Timer;
+use rhizome_multicast::transfer::InFlight;
+use rhizome_multicast::uplink::{Outgoing, Transmit};
+use rhizome_trace::{Decision, Quantity, Stage};
+use rhizome_wire::header::SignedHeader;
+use rhizome_wire::names::Height;
+
+use crate::bulletins::Bulletins;
+use crate::comparisons::Comparisons;
+use crate::epochs::Epochs;
+use crate::fetcher::Fetcher;
+use crate::gate::Gate;
+use crate::inquiries::Inquiries;
+use crate::inventories::Inventories;
+use crate::loads::Loads;
+use crate::polls::Polls;
+use crate::produce::Producer;
+use crate::search::Searches;
+use crate::skip_survey::SkipSurvey;
+use crate::table::Table;
+
+/// One node of the mesh, with no sockets, threads, disk or clock.
+///
+/// Feed the mesh with the `handle_*` methods and [`publish`](Mesh::publish). After each batch of
+/// those, drain [`poll_transmit`](Mesh::poll_transmit), [`poll_job`](Mesh::poll_job) and
+/// [`poll_event`](Mesh::poll_event), then wait for input or until
+/// [`poll_timeout`](Mesh::poll_timeout).
+pub struct Mesh<B: Backend> {
+    multicast: Multicast<B>,
+    table: Table,
+    gate: Gate,
+    inventories: Inventories,
+    epochs: Epochs,
+    polls: Polls,
+    skip_survey: SkipSurvey,
+    bulletins: Bulletins,
+    comparisons: Comparisons,
+    fetcher: Fetcher,
+    inquiries: Inquiries,
+    loads: Loads,
+    producer: Producer<B>,
+    searches: Searches,
+}
+
+impl<B: Backend> Mesh<B> {
+    /// Starts a node. `seed` must be fresh and secret.
+    pub fn new(
+        now: Time,
+        config: Config,
+        recovered: Recovered,
+        seed: [u8; 32],
+    ) -> Result<Self, ConfigError> {
+        let multicast = Multicast::new(now, config, &recovered, seed)?;
+        let Multicast { config, around, .. } = &multicast;
+        let stamp_offset = StdRng::from_seed(blake3::derive_key("rhizome 1 polls", &seed)).random();
+        let table = Table::new(now, &recovered, config);
+        let mut mesh = Mesh {
+            epochs: Epochs::new(now, config, &recovered),
+            polls: Polls::new(now, config, around, stamp_offset),
+            skip_survey: SkipSurvey::new(now),
+            table,
+            gate: Gate::default(),
+            inventories: Inventories::new(now, config),
+            bulletins: Bulletins::recover::<B>(&recovered.bulletins, &config.roster),
+            comparisons: Comparisons::default(),
+            fetcher: Fetcher::new(around.congestion.downlink_rate()),
+            inquiries: Inquiries::default(),
+            loads: Loads::default(),
+            producer: Producer::new(config.identity.clone()),
+            searches: Searches::default(),
+            multicast,
+        };
+        mesh.apply_roster(now);
+        let held = recovered.held.iter().map(SignedHeader::height).chain([recovered.released]);
+        for height in held.filter(|height| (Height(1)..=recovered.released).contains(height)) {
+            mesh.table.release(height);
+        }
+        for (header, bytes) in recovered.unfinished {
+            let height = header.height();
+            if mesh.table.lacks(height) {
+                mesh.open_own(now, header, bytes);
+                mesh.handle_saved(now, height, true);
+            }
+        }
+        Ok(mesh)
+    }
+
+    /// Gives fresh bytes from the operating system, from which handshakes then draw their secrets. Without them, whoever
+    /// reads this process's memory can work out the keys of all its past links from the seed.
+    pub fn set_entropy(&mut self, entropy: &[u8; 32]) {
+        self.multicast.overlay.set_entropy(entropy);
+    }
+
+    /// Takes in the result of a job.
+    pub fn handle_done(&mut self, now: Time, done: Done<B>) {
+        self.multicast.sampler.record_job(now - done.1);
+        let table = &mut self.table;
+        let Multicast { transfers, intake, around, out, .. } = &mut self.multicast;
+        match done.0 {
+            Outcome::Signed { header, bytes } if self.producer.is_signing(header.height()) => {
+                match table.handed_instead_of(header.name()) {
+                    Some(by) => {
+                        self.producer.handle_saved(by.height);
+                        out.events.push_back(Event::Overtaken { by });
+                    }
+                    None => self.signed(now, header, bytes),
+                }
+            }
+            Outcome::Signed { header, bytes } => self.signed_rival(now, header, bytes),
+            Outcome::Committed { block, generation, manifest } => {
+                if let Some(chunk) = self.producer.chunk(block, generation)
+                    && let Some(transfer) = transfers.find_mut(block)
+                {
+                    let opened = Opened { manifest, commitments: None };
+                    transfer.add_manifest(now, generation, opened, around, &mut out.uplink);
+                    transfer.add_chunk(now, generation, chunk, around, &mut out.uplink);
+                    out.tasks.extend(transfer.block().parity_task());
+                    intake.finish(transfer, out);
+                }
+            }
+            Outcome::Parity { block, parity } => {
+                self.producer.handle_parity(block, parity);
+                self.commit_ahead(now);
+            }
+            Outcome::Header { from, header, born, signed } => {
+                if self.gate.handle_verified(from, (&header, born), signed, table, around, out) {
+                    self.list(now, header, born);
+                }
+            }
+            Outcome::Manifest { from, block, generation, found } => intake.handle_manifest(
+                now,
+                (from, block, generation),
+                found,
+                transfers,
+                around,
+                out,
+            ),
+            Outcome::Verified { senders, verdicts } => {
+                // Cut-offs come first, so that nothing else in the batch is used of such a sender.
+                for (origin, _) in
+                    verdicts.iter().filter(|(_, verdict)| matches!(verdict, Verdict::Invalid))
+                {
+                    self.multicast.out.counters.bad_pieces += 1;
+                    self.cut_off(now, origin.sender, self.multicast.intake.cut_off(origin));
+                }
+                let Multicast { transfers, intake, around, out, .. } = &mut self.multicast;
+                intake.handle_batch(now, &senders, verdicts, transfers, around, out);
+            }
+            Outcome::Decoded { block, generation, chunk } => {
+                intake.handle_decoded(now, (block, generation), chunk, transfers, around, out)
+            }
+            Outcome::Restored { block, found } => {
+                intake.handle_restored(now, block, found, transfers, around, out)
+            }
+            Outcome::Hashed { block, matches } => self.hashed(now, block, matches),
+        }
+        self.settle(now);
+    }
+
+    /// Does whatever is due. Calling it early does no harm.
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.multicast.record_lateness(now);
+        self.multicast.overlay.handle_timeout(now);
+        self.follow_overlay(now);
+        if self.multicast.out.timers.has_expired(Timer::Upkeep, now) {
+            self.multicast.out.timers.set(Timer::Upkeep, now + Timer::Upkeep.period());
+            // First the neighbours, then the blocks that depend on them, then what is missing.
+            self.refresh_links(now);
+            self.multicast.handle_upkeep(now);
+            self.review_position(now);
+            let heights = (self.table.position().get(), self.table.newest().unwrap_or_default());
+            self.multicast.review_trees(now, heights);
+            self.review_blocks(now);
+            self.review_catch_up(now);
+            self.review_epoch(now);
+            self.review_polls(now);
+            self.review_skips(now);
+            self.review_inquiries(now);
+            self.review_searches(now);
+        }
+        if self.multicast.out.timers.has_expired(Timer::Review, now) {
+            self.refresh_links(now);
+            let is_committing = self.commit_ahead(now);
+            let is_arriving = self.fetcher.review_requests(now, &self.table, &mut self.multicast);
+            let next =
+                if is_arriving || is_committing { now + Timer::Review.period() } else { Time::MAX };
+            self.multicast.out.timers.set(Timer::Review, next);
+        }
+        if now >= self.multicast.around.congestion.poll_timeout() {
+            self.refresh_links(now);
+        }
+    }
+
+    /// When [`handle_timeout`](Mesh::handle_timeout) and the `poll_*` methods are next needed.
+    pub fn poll_timeout(&self) -> Time {
+        self.multicast.poll_timeout().min(self.producer.poll_timeout())
+    }
+
+    /// While pieces stream in, waking for each datagram and timer costs more than the work does.
+    /// Until this time a driver may leave both to pile up. The uplink is never left idle for it.
+    pub fn gathering_until(&self) -> Time {
+        self.multicast.intake.gathering_until().min(self.multicast.out.uplink.poll_timeout())
+    }
+
+    /// The next piece of work for a worker thread. Those given first matter most.
+    pub fn poll_job(&mut self, now: Time) -> Option<Job<B>> {
+        self.poll_signing(now).or_else(|| self.multicast.poll_task(now)).map(|task| Job(task, now))
+    }
+
+    fn poll_signing(&mut self, now: Time) -> Option<Task<B>> {
+        let Multicast { transfers, around, .. } = &self.multicast;
+        let trace = &around.trace;
+        let task = self.producer.poll_signing(now, transfers, around)?;
+        if let Task::Sign { header, .. } = &task {
+            let count =
+                transfers.in_flight(now, around).filter(|block| block.lacking > 0).count() as f64;
+            let InFlight { lacking, taken } = transfers.in_flight(now, around).sum();
+            let inputs = [("lacking", lacking as f64), ("lately_taken", taken.into())];
+            let decision = Decision::new(count, count + 1.0, "the window had room", &inputs);
+            trace.decide(now, Quantity::InFlight, None, decision);
+            trace.stage(now, header.height.0, Stage::Signing);
+        }
+        Some(task)
+    }
+
+    /// The next thing for the disk to do.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.multicast.out.events.pop_front()
+    }
+
+    /// Replaces the contents of `out` with the next datagrams to send. They are already paced.
+    pub fn poll_transmit(&mut self, now: Time, out: &mut Vec<u8>) -> Option<Transmit> {
+        self.multicast.poll_transmit(now, out)
+    }
+
+    /// The first of the three parts of [`poll_transmit`](Mesh::poll_transmit), for those who want
+    /// to see the frames: the next probe, handshake, keepalive, direct datagram or padding.
+    pub fn poll_overlay(&mut self, now: Time, out: &mut Vec<u8>) -> Option<Transmit> {
+        self.multicast.poll_overlay(now, out)
+    }
+
+    /// The second part of [`poll_transmit`](Mesh::poll_transmit): the next frames.
+    /// [`seal`](Mesh::seal) them before polling again.
+    pub fn poll_outgoing(&mut self, now: Time) -> Option<Outgoing> {
+        self.multicast.poll_outgoing(now)
+    }
+
+    /// The third part of [`poll_transmit`](Mesh::poll_transmit): seals frames into `out`, and
+    /// counts them against the uplink.
+    pub fn seal(&mut self, now: Time, outgoing: &Outgoing, out: &mut Vec<u8>) -> Option<Transmit> {
+        self.multicast.seal(now, outgoing, out)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rhizome_multicast::backend::Ristretto;
+    use rhizome_multicast::event::Recovered;
+    use rhizome_multicast::fixtures::{ME, at, config};
+    use rhizome_trace::Event;
+    use rhizome_trace::Quantity::Stalled;
+
+    use super::Mesh;
+
+    #[test]
+    fn a_pause_before_the_first_sample_is_a_stall_and_the_time_before_the_start_is_none() {
+        for start in [0, 60_000] {
+            let mut mesh =
+                Mesh::<Ristretto>::new(at(start), config(ME), Recovered::default(), [1; 32])
+                    .unwrap();
+            mesh.handle_timeout(at(start));
+            mesh.handle_timeout(at(start + 2000));
+            let trace = mesh.recorder().snapshot(0);
+            let states = trace.records().filter_map(|record| match record.unwrap().event {
+                Event::State { values, .. } => Some(values),
+                _ => None,
+            });
+            let stalls = states.flatten().filter(|&(quantity, _)| quantity == Stalled);
+            let stalled_ms = stalls.map(|(_, ms)| ms as u64).sum::<u64>();
+            assert!((1800..=2000).contains(&stalled_ms), "{stalled_ms} ms");
+        }
+    }
+}

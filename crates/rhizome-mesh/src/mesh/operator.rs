@@ -1,0 +1,157 @@
+//! Settings that change, and what an operator sees.
+
+use std::sync::Arc;
+
+use rhizome_link::{Addresses, Dropped, Lines, PeerId, Time};
+use rhizome_multicast::backend::Backend;
+use rhizome_multicast::config::{Config, ConfigError};
+use rhizome_multicast::report::{Counters, PeerStatus, Status, in_mbit};
+use rhizome_overlay::{Overlay, Pin, PublicKey, Roster};
+use rhizome_trace::Recorder;
+
+use super::Mesh;
+use crate::polls::Holdings;
+use crate::table::retention;
+
+impl<B: Backend> Mesh<B> {
+    /// Lets a peer that was cut off come back.
+    pub fn lift_cut_off(&mut self, key: PublicKey) {
+        if let Some(peer) =
+            self.multicast.around.scores.lift_cut_off(&self.multicast.config.roster, &key)
+        {
+            self.multicast.overlay.unban(peer);
+        }
+    }
+
+    /// The settings in force.
+    pub fn config(&self) -> &Config {
+        &self.multicast.config
+    }
+
+    /// The roster in force.
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.multicast.config.roster
+    }
+
+    /// Says where a [contact](Config::contacts) with host names is now, its IP addresses included. Links that
+    /// are up stay as they are.
+    pub fn set_addresses(&mut self, peer: PeerId, addresses: Addresses) {
+        self.multicast.overlay.set_addresses(peer, addresses);
+        self.multicast.messages.silences.watch(peer);
+    }
+
+    /// The contacts with host names that have left a probe or a direct request unanswered for a second.
+    /// Look their names up again.
+    pub fn take_silent(&mut self, now: Time) -> Vec<PeerId> {
+        self.multicast
+            .overlay
+            .take_silent(now)
+            .chain(self.multicast.messages.silences.take(now))
+            .collect()
+    }
+
+    /// Names those of the node's listed addresses that its host has. Requests try each as their source.
+    pub fn set_lines(&mut self, lines: Lines) {
+        self.multicast.overlay.set_lines(lines);
+        self.multicast.messages.lines = lines;
+    }
+
+    /// Says that the socket can send a run in one piece. Each link tests that before it allows it.
+    pub fn enable_offload(&mut self) {
+        self.multicast.overlay.enable_offload();
+    }
+
+    /// Starts to look out for another process with this node's key. `process` is random and new at every start.
+    pub fn watch_for_twins(&mut self, process: [u8; 8]) {
+        self.multicast.overlay.watch_for_twins(&self.multicast.config.identity, process);
+    }
+
+    /// How many datagrams were dropped for this reason, on links or outside them.
+    pub fn dropped(&self, reason: Dropped) -> u64 {
+        self.multicast.overlay.counters().dropped(reason)
+            + self.multicast.messages.counters.dropped(reason)
+    }
+
+    /// Changes to another roster of the same network. Links, trees and blocks that the change does
+    /// not concern go on undisturbed, and cut-offs and penalties stay with their keys.
+    ///
+    /// Returns how many of the blocks that this node knows the new roster disowns. Those are no
+    /// longer offered to neighbours, and those that are not delivered yet are dropped.
+    pub fn set_roster(&mut self, now: Time, next: &Roster) -> Result<usize, ConfigError> {
+        self.set_peers(now, next, self.multicast.config.pins.clone())
+    }
+
+    /// Like [`set_roster`](Self::set_roster), and replaces the pins in the same step.
+    pub fn set_peers(
+        &mut self,
+        now: Time,
+        next: &Roster,
+        pins: Vec<Pin>,
+    ) -> Result<usize, ConfigError> {
+        self.multicast.config = self.multicast.config.succeeded_by(next, pins)?;
+        let roster = Arc::clone(&self.multicast.config.roster);
+        self.multicast.overlay.set_peers(now, Arc::clone(&roster), &self.multicast.config.pins);
+        self.multicast.around.members = roster.len();
+        self.follow_overlay(now);
+
+        self.inventories.handle_roster(&self.multicast.config);
+        self.multicast.intake.set_roster(roster);
+        Ok(self.apply_roster(now))
+    }
+
+    /// Bans the members that are cut off, and counts the blocks that the roster disowns.
+    pub(super) fn apply_roster(&mut self, now: Time) -> usize {
+        for peer in self.multicast.around.scores.cut_off_members(&self.multicast.config.roster) {
+            self.ban(now, peer);
+        }
+        self.bulletins.handle_roster(&self.multicast.config.roster);
+        self.gate.handle_roster(&self.multicast.config.roster);
+        let disowned = self.table.set_roster(now, &mut self.multicast);
+        self.producer.handle_roster(&self.table);
+        let next_height = Holdings { table: &self.table, gate: &self.gate }.next_height();
+        self.epochs.handle_roster(now, &self.multicast.config.roster, next_height);
+        self.polls.handle_roster(
+            now,
+            (&self.multicast.config, &self.multicast.around),
+            self.epochs.office(),
+            next_height,
+        );
+        self.reconsider_headers(now);
+        self.follow_table(now);
+        disowned
+    }
+
+    /// The node at a glance.
+    pub fn status(&self) -> Status {
+        Status {
+            neighbours: self.multicast.around.neighbours.len(),
+            newest_known: self.table.newest(),
+            position: self.table.position().get(),
+            is_crowded: retention::Room::of(&self.table).is_crowded(&self.table),
+            missing: self.table.newest_first().filter(|entry| !entry.is_held()).count(),
+            in_memory: self.multicast.transfers.len(),
+            uplink_mbit: in_mbit(self.multicast.around.congestion.uplink_rate()),
+            downlink_mbit: self.multicast.around.congestion.downlink_limit().map(in_mbit),
+        }
+    }
+
+    /// Each neighbour.
+    pub fn peers(&self) -> Vec<PeerStatus> {
+        self.multicast.around.statuses(&self.multicast.config.roster)
+    }
+
+    /// The flight recorder.
+    pub fn recorder(&self) -> &Recorder {
+        &self.multicast.around.trace
+    }
+
+    /// Totals since the start.
+    pub fn counters(&self) -> &Counters {
+        &self.multicast.out.counters
+    }
+
+    /// The layer below, for its counters.
+    pub fn overlay(&self) -> &Overlay {
+        &self.multicast.overlay
+    }
+}

@@ -1,0 +1,155 @@
+//! Neighbours that come, go and misbehave, and messages between hosts.
+
+use rhizome_link::{PeerId, Time};
+use rhizome_multicast::backend::Backend;
+use rhizome_multicast::event::{CutOff, Event, Message};
+use rhizome_multicast::multicast::Multicast;
+use rhizome_multicast::score::Observation;
+use rhizome_overlay::{Change, PublicKey};
+use rhizome_wire::wire::Frame;
+
+use super::Mesh;
+
+impl<B: Backend> Mesh<B> {
+    #[inline]
+    pub(super) fn follow_overlay(&mut self, now: Time) {
+        while let Some(change) = self.multicast.overlay.poll_change() {
+            match change {
+                Change::Joined(peer) => self.neighbour_joined(now, peer),
+                Change::Left(peer) => self.neighbour_left(now, peer),
+            }
+            let keys = self
+                .multicast
+                .overlay
+                .neighbours()
+                .map(|id| self.multicast.config.roster.member(id).key);
+            self.multicast.out.events.push_back(Event::Neighbours(keys.collect()));
+        }
+    }
+
+    fn neighbour_joined(&mut self, now: Time, id: PeerId) {
+        let (Some(link), Some(key), Some(role)) = (
+            self.multicast.overlay.stats(id),
+            self.multicast.overlay.binding_key(id),
+            self.multicast.overlay.role(id),
+        ) else {
+            return;
+        };
+        let Some(slot) = self.multicast.around.join(now, (id, role), link, key) else { return };
+        self.multicast.out.uplink.join(slot);
+        self.multicast.intake.join(slot, key);
+        self.inventories.join(slot);
+        self.bulletins.join(slot);
+        self.loads.join(slot);
+        self.searches.join(slot);
+        self.refresh_links(now);
+        self.multicast
+            .transfers
+            .iter_mut()
+            .for_each(|transfer| transfer.neighbour_joined(now, slot, &self.multicast.around));
+    }
+
+    fn neighbour_left(&mut self, now: Time, id: PeerId) {
+        let Some(slot) = self.multicast.around.neighbours.slot_of(id) else { return };
+        let failed =
+            self.multicast.around.leave(now, slot, self.multicast.overlay.has_lost(now, id));
+        self.multicast.out.uplink.leave(slot);
+        self.inventories.leave(slot);
+        self.searches.leave(slot);
+        self.gate.leave(slot);
+        self.multicast
+            .transfers
+            .iter_mut()
+            .for_each(|transfer| transfer.neighbour_left(slot, id, failed));
+        if failed {
+            self.table.neighbour_failed(id);
+        }
+        self.multicast.intake.leave(
+            now,
+            slot,
+            &mut self.multicast.transfers,
+            &self.multicast.around,
+            &mut self.multicast.out,
+        );
+    }
+
+    pub(super) fn refresh_links(&mut self, now: Time) {
+        self.multicast.refresh_links(now);
+        self.producer.set_uplink_rate(now, self.multicast.around.congestion.uplink_rate());
+        self.fetcher.set_downlink_rate(now, self.multicast.around.congestion.downlink_rate());
+    }
+
+    /// Follows what the last input did to the table, and scores what neighbours were seen to do.
+    #[inline]
+    pub(super) fn settle(&mut self, now: Time) {
+        while let Some(report) = self.multicast.out.reports.pop_front() {
+            self.handle_report(now, report);
+        }
+        self.follow_table(now);
+        while let Some((peer, observation)) = self.multicast.out.observations.pop_front() {
+            self.observe(now, peer, observation);
+        }
+    }
+
+    pub(super) fn observe(&mut self, now: Time, peer: PeerId, observation: Observation) {
+        if self.multicast.around.scores.observe(now, peer, observation) {
+            self.multicast.out.counters.expelled += 1;
+            self.multicast.overlay.shun(now, peer);
+            self.follow_overlay(now);
+        }
+    }
+
+    /// Cuts a peer off for good, on the proof that `record` names.
+    pub(super) fn cut_off(&mut self, now: Time, peer: PeerId, record: CutOff) {
+        if !self.multicast.around.scores.is_cut_off(peer) {
+            self.ban(now, peer);
+            self.multicast.out.counters.cut_offs += 1;
+            self.multicast.out.events.push_back(Event::CutOff(record));
+        }
+    }
+
+    /// Cuts off a peer whose query, offer or bulletin has a false signature. Those are checked on this thread,
+    /// so a milder penalty, which spares pins, would let one neighbour take all its time.
+    pub(super) fn cut_off_forger(&mut self, now: Time, peer: PeerId) {
+        self.multicast.out.counters.forgeries += 1;
+        let (key, reason) =
+            (self.multicast.config.roster.member(peer).key, "sent a false signature".into());
+        self.cut_off(now, peer, CutOff { key, reason, bad_pieces: 0 });
+    }
+
+    pub(super) fn ban(&mut self, now: Time, peer: PeerId) {
+        self.multicast.around.scores.cut_off(&self.multicast.config.roster, peer);
+        self.multicast.overlay.ban(now, peer);
+        self.follow_overlay(now);
+    }
+
+    /// Sends another member's host one datagram, which it gets as an [`Event::Message`] unless it is
+    /// lost. Any node reaches its neighbours, and a producer reaches every public member. Messages
+    /// are rationed at both ends, and those beyond the ration are dropped.
+    pub fn send_message(&mut self, now: Time, to: &PublicKey, bytes: &[u8]) {
+        let Multicast { config, around, .. } = &mut self.multicast;
+        let Some(peer) = config.roster.id(to) else { return };
+        let is_linked = around.neighbours.slot_of(peer).is_some();
+        if is_linked
+            || (config.roster.member(around.me).producer && !around.scores.is_cut_off(peer))
+        {
+            self.multicast.ask(now, peer, &Frame::Message(bytes));
+        }
+    }
+
+    /// Answers a message, once. Unless the two are neighbours, an answer that is longer than the
+    /// message is dropped.
+    pub fn reply(&mut self, now: Time, message: &Message, bytes: &[u8]) {
+        if let Some(peer) = self.multicast.config.roster.id(&message.from) {
+            self.multicast.answer(now, (peer, message.path), &Frame::Message(bytes));
+        }
+    }
+
+    /// The neighbours whose messages this node hears, each with whether it has fallen silent.
+    pub fn sources(&self, now: Time) -> impl Iterator<Item = (PublicKey, bool)> + Clone {
+        let sources = self.multicast.around.neighbours.sources().map(|(_, neighbour)| neighbour);
+        sources.map(move |source| {
+            (self.multicast.config.roster.member(source.id).key, source.is_silent(now))
+        })
+    }
+}

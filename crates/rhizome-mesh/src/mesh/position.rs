@@ -1,0 +1,87 @@
+//! Where the chain is.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rhizome_link::Time;
+use rhizome_multicast::backend::Backend;
+use rhizome_multicast::event::Event;
+use rhizome_multicast::multicast::Multicast;
+use rhizome_overlay::PublicKey;
+use rhizome_wire::names::Height;
+
+use super::Mesh;
+use crate::judge::Judge;
+
+impl<B: Backend> Mesh<B> {
+    /// Says that the consensus has reached this height. The position never goes back. Headers
+    /// beyond the roster's [horizon](Roster::with_horizon) wait, and no height above it is ever
+    /// closed.
+    ///
+    /// No third of the producers can push blocks out with heights that are not named.
+    /// A rise of up to 64 names all that it
+    /// covers, and a greater one only its end. A lower position than the last names its height.
+    ///
+    /// A host that does not know yet should say 0. Until it has caught up, the node fetches by what
+    /// the producers' hosts have said.
+    pub fn set_position(&mut self, now: Time, height: Height) {
+        if self.table.set_position(height) {
+            self.reconsider_headers(now);
+        }
+        self.follow_table(now);
+    }
+
+    /// Gives the time of day, by which queries and direct requests are dated. It should not fall across restarts. It need
+    /// agree with other nodes' only if the roster has a [clock](Roster::with_clock).
+    pub fn handle_clock(&mut self, now: Time, unix_time: Duration) {
+        self.searches.handle_clock(now, unix_time);
+        self.multicast.messages.handle_clock(unix_time);
+        if let Some(clock) = self.multicast.config.roster.clock()
+            && self.table.tick(Height(clock.position(unix_time)))
+        {
+            self.reconsider_headers(now);
+        }
+    }
+
+    /// Sets the judge, which from now on sees every header before the node takes any piece of its block.
+    pub fn set_judge(&mut self, judge: Arc<dyn Judge>) {
+        self.gate.set_judge(judge);
+    }
+
+    /// Names the next few producers, soonest first, so that their trees are ready. The list is a
+    /// hint and never a permission. With none, the roster's schedule is followed. The judge is
+    /// asked again.
+    pub fn expect(&mut self, now: Time, producers: &[PublicKey]) {
+        self.multicast
+            .around
+            .trees
+            .expect(producers.iter().filter_map(|key| self.multicast.config.roster.find(key)));
+        self.reconsider_headers(now);
+    }
+
+    pub(super) fn review_position(&mut self, now: Time) {
+        let table = &mut self.table;
+        let Multicast { config, around, out, .. } = &mut self.multicast;
+        let (neighbours, uplink) = (&around.neighbours, &mut out.uplink);
+        let named =
+            self.bulletins.handle_upkeep::<B>(now, config, table.position(), neighbours, uplink);
+        table.save_entered(now);
+        out.events.extend(self.bulletins.poll_save(now).map(Event::Bulletins));
+        let lead = self.polls.lead(table.position().has_host());
+        if table.enter(named) | table.follow_members(self.polls.newest(), lead) {
+            self.reconsider_headers(now);
+        }
+    }
+
+    /// Asks the judge again about the headers that were put off.
+    pub fn reconsider_headers(&mut self, now: Time) {
+        let Mesh { gate, table, inventories, .. } = self;
+        gate.forget(table.position(), |height| {
+            inventories.are_most_past(height) && !inventories.may_be_on_offer(now, height)
+        });
+        self.gate.reconsider(&self.table);
+        while let Some((header, born)) = self.gate.poll_admitted(now, &self.table) {
+            self.list(now, header, born);
+        }
+    }
+}

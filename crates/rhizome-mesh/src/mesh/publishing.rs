@@ -1,0 +1,268 @@
+//! This node's own blocks: signing them, and keeping them until others have them.
+
+use bytes::Bytes;
+use rhizome_link::Time;
+use rhizome_multicast::backend::Backend;
+use rhizome_multicast::event::Event;
+use rhizome_multicast::job::BlockId;
+use rhizome_multicast::multicast::Multicast;
+use rhizome_multicast::report::{NotReady, PublishError};
+use rhizome_trace::Stage;
+use rhizome_wire::header::{Header, SignedHeader};
+use rhizome_wire::names::{BlockName, Height};
+
+use super::Mesh;
+use crate::table::{Dispute, Role, State, retention};
+
+impl<B: Backend> Mesh<B> {
+    /// Starts to publish a block. [`Event::Signed`] follows.
+    pub fn publish(&mut self, now: Time, height: Height, bytes: Bytes) -> Result<(), PublishError> {
+        self.publish_with_note(now, height, Bytes::new(), bytes)
+    }
+
+    /// Like [`publish`](Mesh::publish), with a [note](crate::Header::note) for the other nodes'
+    /// judges.
+    pub fn publish_with_note(
+        &mut self,
+        now: Time,
+        height: Height,
+        note: Bytes,
+        bytes: Bytes,
+    ) -> Result<(), PublishError> {
+        let (len, rate) = (B::block_len(&bytes), self.multicast.around.congestion.uplink_rate());
+        let draft = self.producer.draft(
+            height,
+            (note, len),
+            &self.multicast.config,
+            &self.multicast.around,
+            rate,
+        )?;
+        // An earlier epoch may have confirmed a block at a height that this node has closed.
+        let previous = self.epochs.closed().highest_up_to(height.below()).unwrap_or(Height::ZERO);
+        let draft = Header { previous, ..draft };
+        self.review_lapse(now);
+        let Mesh { table, inventories, multicast, .. } = self;
+        let result = self.producer.sign(now, (draft, bytes), table, inventories, multicast);
+        let refused = |error: PublishError| Stage::Refused(error.to_string().into());
+        self.multicast.around.trace.stage(
+            now,
+            height.0,
+            result.map_or_else(refused, |()| Stage::Accepted),
+        );
+        result
+    }
+
+    /// The highest height in the window that this node has signed.
+    pub fn newest_signed(&self) -> Option<Height> {
+        self.table.newest_signed()
+    }
+
+    /// Takes in a header that this node is said to have signed before its start. Returns whether it
+    /// did. The header is listed whatever the position or the judge say, if the roster admits it.
+    pub fn recall_header(&mut self, now: Time, header: SignedHeader) -> bool {
+        let (fields, roster) = (header.fields(), &self.multicast.config.roster);
+        let is_own = self.table.is_own(&header) && fields.network == roster.network_id();
+        let is_signed = is_own && header.is_signed::<B>();
+        let fits = fields.fits(roster);
+        if is_signed {
+            self.recall_height(header.height());
+        }
+        if is_signed && fits {
+            self.list(now, header, None);
+        }
+        is_signed
+    }
+
+    /// Says that this node may have signed a block at this height before its start, so that no later
+    /// header of its claims that there was none.
+    pub fn recall_height(&mut self, height: Height) {
+        self.producer.recall(height);
+    }
+
+    /// Whether this node may produce a block of this size at this height, whenever that is.
+    pub fn check_block(
+        &self,
+        height: Height,
+        note: &Bytes,
+        bytes: &Bytes,
+    ) -> Result<(), PublishError> {
+        let (size, rate) =
+            ((note.clone(), B::block_len(bytes)), self.multicast.around.congestion.uplink_rate());
+        self.producer
+            .draft(height, size, &self.multicast.config, &self.multicast.around, rate)
+            .map(drop)
+    }
+
+    /// The highest height up to this one that is listed, reached or being signed, or 0.
+    pub fn step_from(&self, height: Height) -> Height {
+        self.producer.step_from(&self.table, height)
+    }
+
+    /// Whether enough neighbours have listed their heights, since the start or the last absence,
+    /// and this node has the headers.
+    pub fn synced(&self, now: Time) -> Result<(), NotReady> {
+        self.inventories.synced(now)
+    }
+
+    /// Whether other producers are so far beyond a height that neighbours may have forgotten it.
+    pub fn is_left_behind(&self, height: Height) -> bool {
+        retention::is_left_behind(&self.table, height, self.gate.put_off())
+    }
+
+    /// Whether most neighbours seem to have pruned a height. Their windows may be smaller than this node's.
+    pub fn is_pruned_by_most(&self, height: Height) -> bool {
+        self.inventories.are_most_past(height)
+    }
+
+    /// Takes back the bytes of a block that this node signed and no longer has or has cancelled, and sends it under
+    /// the same header: it may have lost its disk before a whole copy was out. The caller has
+    /// compared their hash with that of [`PublishError::Taken`]. If they were needed, the answer is
+    /// `true`, and [`Event::Signed`] or [`Event::Overtaken`] follows.
+    pub fn publish_again(
+        &mut self,
+        now: Time,
+        height: Height,
+        bytes: Bytes,
+    ) -> Result<bool, PublishError> {
+        let len = B::block_len(&bytes);
+        let Some(header) =
+            self.producer.lost_header(height, len, (&self.table, &self.multicast.transfers))?
+        else {
+            return Ok(false);
+        };
+        match self.table.overtaken_by(header.name()) {
+            Some(by) => self.multicast.out.events.push_back(Event::Overtaken { by }),
+            None => self.signed(now, header, bytes),
+        }
+        Ok(true)
+    }
+
+    /// Signs and sends a block for a height that has another, which [`publish`](Self::publish) refuses
+    /// to do. Nodes that have the other take this one only if they ask for it by hash, and if both are
+    /// this node's they keep the evidence. Nothing is saved first. [`Event::Rival`] follows.
+    pub fn publish_rival(
+        &mut self,
+        height: Height,
+        note: Bytes,
+        bytes: Bytes,
+    ) -> Result<(), PublishError> {
+        let (len, rate) = (B::block_len(&bytes), self.multicast.around.congestion.uplink_rate());
+        let draft = self.producer.draft(
+            height,
+            (note, len),
+            &self.multicast.config,
+            &self.multicast.around,
+            rate,
+        )?;
+        let task =
+            self.producer.sign_rival(draft, bytes, (&self.table, &self.multicast.transfers))?;
+        self.multicast.out.tasks.push_front(task);
+        Ok(())
+    }
+
+    pub(super) fn signed_rival(&mut self, now: Time, header: SignedHeader, bytes: Bytes) {
+        self.table.dispute(header.height(), Dispute::Rival);
+        if self.multicast.transfers.named(header.name()).next().is_none()
+            && let Some(id) = self.open_own(now, header, bytes)
+        {
+            self.go_live(now, id, now);
+        }
+    }
+
+    /// The disk's answer to [`Event::Signed`]. An unsaved block is dropped unseen.
+    pub fn handle_saved(&mut self, now: Time, height: Height, saved: bool) {
+        self.producer.handle_saved(height);
+        self.table.handle_saved(now, height, saved, &mut self.multicast);
+        self.follow_table(now);
+    }
+
+    pub(super) fn signed(&mut self, now: Time, header: SignedHeader, bytes: Bytes) {
+        self.multicast.around.trace.stage(now, header.height().0, Stage::Saving);
+        self.multicast
+            .out
+            .events
+            .push_back(Event::Signed { header: header.clone(), bytes: bytes.clone() });
+        self.open_own(now, header, bytes);
+    }
+
+    /// Opens a block that this node has signed, in place of any attempt to fetch it, and starts on the
+    /// first commitments while the disk is still saving the block.
+    pub(super) fn open_own(
+        &mut self,
+        now: Time,
+        header: SignedHeader,
+        bytes: Bytes,
+    ) -> Option<BlockId> {
+        let Mesh { table, multicast, .. } = self;
+        let generators = Bytes::copy_from_slice(header.fields().generators_in(table.roster())?);
+        if let Some(begun) = multicast.transfers.tagged(header.height(), header.tag()) {
+            table.close(now, begun, multicast);
+        }
+        let (id, interval) =
+            (table.open(now, header, generators, multicast), table.block_interval());
+        let Multicast { config, transfers, around, .. } = multicast;
+        table.alter(id, transfers, |transfer| {
+            self.producer.begin(transfer, bytes, interval, config, &around.neighbours)
+        })?;
+        self.follow_table(now);
+        self.commit_ahead(now);
+        Some(id)
+    }
+
+    pub(super) fn commit_ahead(&mut self, now: Time) -> bool {
+        let rate = self.multicast.around.congestion.uplink_rate();
+        self.producer.commit_ahead(
+            now,
+            (&self.table, &self.multicast.transfers),
+            rate,
+            &mut self.multicast.out.tasks,
+        )
+    }
+
+    /// Says that the window need not keep the block at `height` for other nodes' sake: enough of them
+    /// have stored the block, or never will.
+    pub fn release(&mut self, height: Height) {
+        self.table.release(height);
+        if self.header(height).is_some_and(|header| self.table.is_own(header)) {
+            let own = self.unreleased().filter(|(header, _)| self.table.is_own(header));
+            let lowest = own.last().map(|(header, _)| header.height().below());
+            self.multicast.out.events.extend(lowest.or(self.newest_signed()).map(Event::Released));
+        }
+    }
+
+    /// The blocks that this node can send and has not [released](Self::release), highest first, each
+    /// with the time at which it was listed. Cancelled and disowned blocks are left out.
+    pub fn unreleased(&self) -> impl Iterator<Item = (&SignedHeader, Time)> {
+        let entries = self.table.newest_first().filter(|entry| {
+            let is_own = self.table.is_own(&entry.header);
+            let is_here = entry.is_held() || (is_own && matches!(entry.state, State::Open(_)));
+            !entry.is_released && entry.role == Role::Wanted && entry.is_owned() && is_here
+        });
+        entries.map(|entry| (&entry.header, entry.listed_at))
+    }
+
+    /// The highest height that would leave the window if this node signed a block at `height`, once the
+    /// position has reached all that this node has signed. A burst of its own blocks may use the window's slack.
+    pub fn pushed_out_by(&self, now: Time, height: Height) -> Option<Height> {
+        let above = self.table.within(self.table.position().reached().plus(1)..=Height::MAX);
+        let early = above.filter(|entry| self.table.is_own(&entry.header) && entry.is_owned());
+        let early = early.map(|entry| entry.height());
+        let added = Vec::from_iter(early.chain(self.producer.signing()).chain([height]));
+        retention::first_to_leave(&self.table, now, &added)
+    }
+
+    /// Whether this node will not store a block unasked, although its height has no other: the height
+    /// is closed, the host has cancelled the block, or the judge ignores it.
+    pub fn declines(&self, name: BlockName) -> bool {
+        match self.table.listed(name.height) {
+            Some(entry) => entry.role == Role::Cancelled && entry.header.name() == name,
+            None => self.is_closed(name.height) || self.gate.may_admit(name.height) == Some(false),
+        }
+    }
+
+    /// Whether most members have not lately shown that this node is up to date, as on the small side of
+    /// a partition.
+    pub fn is_out_of_touch(&self, now: Time) -> bool {
+        self.polls.is_stale(now)
+    }
+}

@@ -1,0 +1,207 @@
+//! Catching up, and being up to date.
+
+use rand::seq::IteratorRandom;
+use rhizome_link::{PeerId, Time};
+use rhizome_multicast::backend::Backend;
+use rhizome_multicast::event::{Event, ReplyPath};
+use rhizome_multicast::multicast::Multicast;
+use rhizome_multicast::output::Output;
+use rhizome_multicast::report::NotReady;
+use rhizome_overlay::Standing;
+use rhizome_wire::names::Height;
+use rhizome_wire::wire::{Frame, Inventory, MAX_ASKED, Poll};
+
+use super::Mesh;
+use crate::polls::{Holdings, Word};
+use crate::table::{Entry, retention};
+
+impl<B: Backend> Mesh<B> {
+    /// Whether the node has neighbours, and has the newest blocks that were confirmed anywhere up to 5 s ago,
+    /// and before its start or last freeze.
+    pub fn readiness(&self, now: Time) -> Result<(), NotReady> {
+        let word = self.polls.word(now);
+        // One of several producers could otherwise keep its neighbours waiting for blocks that never come.
+        let is_proven =
+            word == Ok(Word::Settled) && self.multicast.config.roster.producers().len() > 1;
+        self.is_level_with_neighbours(now, |entry| !is_proven || entry.is_delivered)?;
+        word.map(drop)
+    }
+
+    /// Whether the node has caught up since its start. Only then do others that have count its word.
+    pub fn has_caught_up(&self) -> bool {
+        self.polls.is_settled()
+    }
+
+    /// Asks other members anew which blocks they hold, for [`is_absent`](Self::is_absent) since `now`.
+    pub fn poll_members(&mut self, now: Time) {
+        self.polls.begin_denial(now);
+        self.send_polls(now);
+    }
+
+    /// Whether no block that this node would take was confirmed at a height before `since`, when
+    /// [`poll_members`](Self::poll_members) was called. That takes a round trip, and the error says what is
+    /// still missing. The caller has found that the block is neither stored nor [coming](Self::is_coming).
+    pub fn is_absent(&self, height: Height, since: Time) -> Result<(), NotReady> {
+        let lacking = self.table.listed(height).filter(|entry| entry.is_lacking());
+        if lacking
+            .and_then(|entry| entry.transfer(&self.multicast.transfers))
+            .is_some_and(|transfer| transfer.is_arriving(since))
+        {
+            return Err(NotReady::Parts);
+        }
+        let own = Holdings { table: &self.table, gate: &self.gate };
+        self.polls.is_absent((height, self.epochs.closed().contains(height)), since, &own)
+    }
+
+    /// Whether the node has what its neighbours offer. A block that only few offer counts if it `may_matter`.
+    fn is_level_with_neighbours(
+        &self,
+        now: Time,
+        may_matter: impl Fn(&Entry) -> bool,
+    ) -> Result<(), NotReady> {
+        let neighbours = self.multicast.around.neighbours.sources().count();
+        if neighbours == 0 && self.multicast.config.possible_sources() > 0 {
+            return Err(NotReady::NoNeighbours);
+        }
+        if retention::is_host_behind(&self.table) {
+            return Err(NotReady::HostBehind);
+        }
+        let lacking = |slot, inventory: &_| {
+            self.gate.lacking(slot, inventory, &self.table, &self.multicast.config)
+        };
+        let is_abreast = self.inventories.is_abreast(lacking);
+        // A node that waits for the position does not sync either, and the position is the better reason.
+        if is_abreast != Err(NotReady::NoPosition) {
+            self.inventories.is_informed(now, neighbours)?;
+        }
+        is_abreast?;
+        self.fetcher.has_caught_up(
+            now,
+            (&self.table, &self.multicast.transfers),
+            &self.inventories,
+            neighbours,
+            may_matter,
+        )
+    }
+
+    pub(super) fn review_polls(&mut self, now: Time) {
+        self.review_lapse(now);
+        let own = Holdings { table: &self.table, gate: &self.gate };
+        self.polls.handle_upkeep(
+            now,
+            (&self.multicast.config, &self.multicast.around),
+            self.epochs.office(),
+            &own,
+        );
+        if self.polls.is_unanswered(now) {
+            self.epochs.call_roll(now);
+        }
+        self.inventories.is_up_to_date = self.multicast.config.publish_quorum.is_none()
+            && self.epochs.epoch().is_some()
+            && !self.polls.is_stale(now);
+        // Blocks that were listed later do not count, or one producer's duds could keep all from settling.
+        let was_missed = |entry: &Entry| Some(entry.listed_at) <= self.inventories.synced_at();
+        if !self.polls.is_settled()
+            && self.polls.word(now).is_ok()
+            && self.is_level_with_neighbours(now, was_missed).is_ok()
+        {
+            self.polls.settle();
+        }
+        if self.polls.is_settled() {
+            self.epochs.handle_caught_up(now);
+        }
+        self.send_polls(now);
+    }
+
+    /// While a producer is out of touch, its operator may give another key its place.
+    pub(super) fn review_lapse(&mut self, now: Time) {
+        if self.polls.is_stale(now) {
+            self.producer.handle_lapse();
+        }
+    }
+
+    pub(super) fn review_skips(&mut self, now: Time) {
+        let Mesh { skip_survey, polls, epochs, table, .. } = self;
+        for (member, request) in skip_survey.handle_upkeep(now, polls, epochs.closed(), table) {
+            self.multicast.ask(now, member, &Frame::NamesRequest(request));
+        }
+    }
+
+    fn send_polls(&mut self, now: Time) {
+        for (member, poll) in self.polls.poll_round(now) {
+            self.epochs.record_request(now, self.multicast.config.roster.member(member).key);
+            self.multicast.ask(now, member, &Frame::Poll(poll));
+        }
+    }
+
+    pub(super) fn handle_poll(&mut self, now: Time, from: (PeerId, ReplyPath), poll: Poll) {
+        let Mesh { polls, epochs, table, .. } = self;
+        let Multicast { config, .. } = &mut self.multicast;
+        // A public member polls for itself.
+        if poll.hops > 0 && config.roster.standing(from.0) == Standing::Public {
+            return;
+        }
+        let answer =
+            polls.handle_poll(now, (from.0, poll), (epochs.post(), epochs.closed()), table);
+        self.multicast.answer(now, from, &Frame::PollAnswer(answer));
+        if poll.hops > 0 {
+            self.send_polls(now);
+        }
+    }
+
+    pub(super) fn review_catch_up(&mut self, now: Time) {
+        let Mesh { table, inventories, .. } = self;
+        let Multicast { config, transfers, around, out, rng, .. } = &mut self.multicast;
+        let (neighbours, uplink) = (&around.neighbours, &mut out.uplink);
+        inventories.send(now, table.position().get(), table.heights(), neighbours, uplink);
+        let lacking = |slot, inventory: &_| self.gate.lacking(slot, inventory, table, config);
+        inventories.request_headers(now, lacking, neighbours, uplink, rng);
+        self.comparisons.handle_upkeep(now, table, neighbours, uplink, rng);
+        let resent = self.producer.poll_resend(now, (table, transfers), inventories, around);
+        out.events.extend(resent.map(|name| Event::Load { name }));
+        self.fetcher.handle_upkeep(now, table, inventories, &mut self.multicast);
+        self.review_backlists(now);
+        self.follow_table(now);
+    }
+
+    fn review_backlists(&mut self, now: Time) {
+        let Mesh { table, gate, inventories, .. } = self;
+        let Multicast { around, out: Output { uplink, .. }, rng, .. } = &mut self.multicast;
+        if (Inventory { heights: table.heights(), ..Inventory::default() }).is_full() {
+            let heights_from = |first| table.heights_from(first);
+            inventories.backlists().send(now, heights_from, &around.neighbours, uplink);
+        }
+        // The newest headers come first, and show how many older ones the window has room for.
+        if inventories.synced(now).is_err() {
+            return;
+        }
+        let is_host_behind = retention::is_host_behind(table);
+        for (slot, neighbour) in around.neighbours.sources() {
+            let Some(lowest) = inventories.lowest(slot) else { continue };
+            let is_news = |&height: &Height| {
+                height < lowest && table.lacks(height) && !gate.has_shown(slot, height)
+            };
+            let listed = inventories.backlists().heights(slot);
+            let next = Vec::from_iter(retention::next_early(table, listed).filter(is_news));
+            let heights = if is_host_behind {
+                // Any other header would only wait in the gate.
+                retention::around_host(table, inventories.backlists().heights(slot))
+                    .filter(is_news)
+                    .sample(rng, MAX_ASKED)
+            } else if !next.is_empty() {
+                next
+            } else {
+                // Early headers that wait for a place must not keep out those that the position has passed.
+                let passed = lowest.min(table.position().reached().plus(1));
+                let wants = |height| {
+                    let below = if height < passed { passed } else { lowest };
+                    table.lacks(height) && gate.takes_older(slot, height, below)
+                };
+                inventories.backlists().poll_request(slot, wants, rng)
+            };
+            if !heights.is_empty() {
+                uplink.queue_control(neighbour.id, &Frame::HeaderRequest(heights));
+            }
+        }
+    }
+}

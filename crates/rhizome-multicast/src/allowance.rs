@@ -1,0 +1,183 @@
+//! How much brief work the packet thread may do itself, and how often it wakes.
+//!
+//! Handing a job to a worker wakes two threads and moves its pieces to another core's cache, which
+//! costs half as much again as a brief job does. But packets must not wait for long, so the packet
+//! thread has an allowance, and whatever exceeds it goes to the workers. That helps only if they have
+//! cores. A thread that waits for its own core keeps brief jobs for far longer.
+//!
+//! A turn of the thread has a fixed cost too, in the kernel and in cold caches. So the longer the
+//! thread has to wait for a core, the longer it lets datagrams pile up, as a network card does with
+//! adaptive interrupt coalescing. With cores to spare that adds nothing.
+
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+use crate::backend::Backend;
+use crate::job::{Job, Task};
+
+/// A job that ran for `t` is paid off `REPAYMENT * t` after it began, so jobs get at most `1 /
+/// REPAYMENT` of the thread's time.
+const REPAYMENT: u32 = 2;
+/// A job starts only if all earlier ones will be paid off within this time. So a series of jobs
+/// keeps the thread from its socket for this long at most, and one job more. The uplink's pacer can
+/// make up for a pause of 3 ms.
+const MAX_DEBT: Duration = Duration::from_micros(1500);
+/// How long a thread that has fallen behind its socket leaves all jobs to the workers.
+const RECOVERY: Duration = Duration::from_millis(100);
+/// A sleeping thread takes this long to run again even on an idle host.
+const WAKE_UP: Duration = Duration::from_micros(200);
+/// The thread gathers datagrams for this many times its usual wait for a core.
+const WAITS_GATHERED: u32 = 8;
+/// The longest that the packet thread lets datagrams pile up.
+const MAX_GATHERING: Duration = Duration::from_millis(5);
+/// A thread that is short of cores keeps its jobs for only this long in one turn. Its timers and its socket
+/// wait meanwhile, and its links end if they wait for long.
+const MAX_TURN: Duration = Duration::from_millis(10);
+
+/// Lets the thread that drives a [`Mesh`](crate::Mesh) spend up to half its time on brief jobs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Allowance {
+    paid_off_at: Time,
+    /// When the thread means to run again at the latest, while it sleeps.
+    due: Option<Time>,
+    /// The moving average of how much later than that it did.
+    usual_wait: Duration,
+    /// When the turn began, if it found a stream of datagrams and kept up with it.
+    streaming_at: Option<Time>,
+    turn_began: Time,
+}
+
+impl Allowance {
+    /// With this many datagrams waiting, 10 ms at 300 Mbit/s, the thread is short of CPU.
+    pub const BACKLOG: usize = 256;
+
+    /// Notes how many datagrams the thread found waiting. With a backlog it needs all its time for
+    /// its socket.
+    pub fn found_waiting(&mut self, now: Time, datagrams: usize) {
+        if let Some(due) = self.due.take().filter(|&due| due <= now) {
+            self.usual_wait = (self.usual_wait * 7 + (now - due).min(MAX_GATHERING)) / 8;
+        }
+        self.turn_began = now;
+        self.streaming_at = (2..Self::BACKLOG).contains(&datagrams).then_some(now);
+        if datagrams >= Self::BACKLOG {
+            self.paid_off_at = self.paid_off_at.max(now + RECOVERY);
+        }
+    }
+
+    /// The thread is about to sleep. Returns until when it should leave its socket and its `timeout`
+    /// alone, which is no sooner than the mesh's own `gathering_until`.
+    pub fn rest(&mut self, now: Time, gathering_until: Time, timeout: Time) -> Time {
+        let gathering =
+            (self.usual_wait.saturating_sub(WAKE_UP) * WAITS_GATHERED).min(MAX_GATHERING);
+        let until =
+            self.streaming_at.map_or(gathering_until, |at| gathering_until.max(at + gathering));
+        self.due = Some(now.max(until).max(timeout));
+        until
+    }
+
+    /// Whether to run this job on the spot.
+    pub fn admits<B: Backend>(&self, now: Time, job: &Job<B>) -> bool {
+        let is_brief = match &job.0 {
+            Task::Header { .. } | Task::Manifest { .. } | Task::Decode { .. } => true,
+            // The first batch against a producer builds its tables.
+            Task::Verify { challenge, .. } => challenge.generators.is_parsed(),
+            _ => false,
+        };
+        let is_short_of_cores = self.usual_wait > 2 * WAKE_UP;
+        let keeps_all = is_short_of_cores && now <= self.turn_began + MAX_TURN;
+        is_brief && (keeps_all || self.paid_off_at < now + MAX_DEBT)
+    }
+
+    /// Counts a job that was run on the spot.
+    pub fn spend(&mut self, began: Time, ended: Time) {
+        self.paid_off_at = self.paid_off_at.max(began) + (ended - began) * REPAYMENT;
+        // The debt of a thread that had to keep its jobs must not outlast the shortage.
+        self.paid_off_at = self.paid_off_at.min(ended + RECOVERY);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rhizome_wire::names::Height;
+
+    use super::*;
+    use crate::backend::Ristretto;
+    use crate::backend::Shape;
+    use crate::job::BlockId;
+
+    fn brief_job() -> Job<Ristretto> {
+        let (block, shape) =
+            (BlockId { height: Height(1), attempt: 0 }, Shape { pieces: 1, width: 1, bytes: 1 });
+        Job(Task::Decode { block, generation: 0, shape, rows: Vec::new() }, Time::ZERO)
+    }
+
+    #[test]
+    fn a_thread_that_has_fallen_behind_takes_no_job_for_a_while() {
+        let (mut allowance, job) = (Allowance::default(), brief_job());
+        allowance.found_waiting(Time::ZERO, Allowance::BACKLOG - 1);
+        assert!(allowance.admits(Time::ZERO, &job));
+        allowance.found_waiting(Time::ZERO, Allowance::BACKLOG);
+        assert!(!allowance.admits(Time::ZERO + RECOVERY / 2, &job));
+        assert!(allowance.admits(Time::ZERO + RECOVERY, &job));
+    }
+
+    #[test]
+    fn a_thread_that_waits_for_a_core_keeps_its_jobs_despite_a_backlog_or_a_debt() {
+        let (mut allowance, now) = (Allowance::default(), Time::ZERO + MAX_GATHERING);
+        allowance.rest(Time::ZERO, Time::ZERO, Time::ZERO);
+        allowance.found_waiting(now, Allowance::BACKLOG);
+        assert!(allowance.admits(now, &brief_job()));
+        // The job lost its core half way, and so took long.
+        allowance.spend(now, now + RECOVERY / 10);
+        assert!(allowance.admits(now + RECOVERY / 10, &brief_job()));
+    }
+
+    #[test]
+    fn a_thread_that_waits_for_a_core_returns_to_its_socket_however_many_jobs_are_left() {
+        let (mut allowance, began) = (Allowance::default(), Time::ZERO + MAX_GATHERING);
+        allowance.rest(Time::ZERO, Time::ZERO, Time::ZERO);
+        allowance.found_waiting(began, 1);
+        let (step, mut now) = (Duration::from_millis(1), began);
+        while allowance.admits(now, &brief_job()) {
+            assert!(now - began <= MAX_TURN);
+            allowance.spend(now, now + step);
+            now += step;
+        }
+        allowance.found_waiting(now, 1);
+        assert!(allowance.admits(now, &brief_job()));
+    }
+
+    #[test]
+    fn only_a_thread_that_waits_for_a_core_gathers_for_longer_than_the_mesh_says() {
+        let gathers_for = |wait: Duration, datagrams| {
+            let (mut allowance, mut now) = (Allowance::default(), Time::ZERO);
+            for _ in 0..50 {
+                now = allowance.rest(now, now, now) + wait;
+                allowance.found_waiting(now, datagrams);
+            }
+            allowance.rest(now, now, now) - now
+        };
+        assert_eq!(gathers_for(WAKE_UP, 30), Duration::ZERO);
+        assert_eq!(gathers_for(Duration::from_secs(1), 30), MAX_GATHERING);
+        assert_eq!(gathers_for(Duration::from_secs(1), 1), Duration::ZERO);
+        assert_eq!(gathers_for(Duration::from_secs(1), Allowance::BACKLOG), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_flood_of_brief_jobs_leaves_half_the_time_to_packets() {
+        let job = brief_job();
+        let (mut allowance, step) = (Allowance::default(), Duration::from_micros(100));
+        let (mut jobs, mut in_a_row) = (0, 0);
+        for now in (0..10_000).map(|steps| Time::ZERO + step * steps) {
+            if allowance.admits(now, &job) {
+                allowance.spend(now, now + step);
+                (jobs, in_a_row) = (jobs + 1, in_a_row + 1);
+                assert!(step * in_a_row <= MAX_DEBT + step);
+            } else {
+                in_a_row = 0;
+            }
+        }
+        assert!((5_000..5_020).contains(&jobs), "{jobs}");
+    }
+}

@@ -1,0 +1,153 @@
+//! The seam between the protocol and its arithmetic.
+//!
+//! The protocol decides what to send from coefficients and ranks alone. Everything that touches
+//! payload bytes, the curve or a signature goes through [`Backend`], so that a simulator can run
+//! thousands of nodes without them. A node only ever uses [`Ristretto`].
+
+mod ristretto;
+
+use bytes::Bytes;
+use rand::{CryptoRng, Rng};
+use rhizome_codec::{Coefficients, Combination, Geometry};
+pub use rhizome_overlay::Signatures;
+use rhizome_wire::header::SignedHeader;
+use rhizome_wire::names::BlockHash;
+pub use ristretto::Ristretto;
+
+/// A generation's decoded bytes, with its manifest as the `note` that parity covers too.
+pub type Share = rhizome_codec::Share<Bytes>;
+
+/// The dimensions of one generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    /// How many source pieces the generation has, which is its full rank.
+    pub pieces: usize,
+    /// Field elements in a piece.
+    pub width: usize,
+    /// How many bytes the generation holds.
+    pub bytes: usize,
+}
+
+impl Shape {
+    /// The shape of one generation of a block.
+    pub fn of(geometry: Geometry, generation: usize) -> Shape {
+        Shape {
+            pieces: geometry.pieces(generation),
+            width: geometry.width(),
+            bytes: geometry.chunk_len(generation),
+        }
+    }
+}
+
+/// A piece to be verified.
+pub struct Claim<'a, B: Backend> {
+    /// Who sent the piece. The verifier splits a failed batch by sender.
+    pub sender: u32,
+    /// The commitments of the piece's generation.
+    pub commitments: &'a B::Commitments,
+    /// The piece.
+    pub piece: B::Piece,
+}
+
+/// What verification found out about one piece.
+pub enum Verdict<B: Backend> {
+    /// The piece is the combination that its coefficients say.
+    Valid(B::Verified),
+    /// The piece is not the combination that its coefficients say, which proves its sender dishonest.
+    Invalid,
+    /// Left unexamined, because its sender was already proven dishonest.
+    Dropped,
+}
+
+/// Why a generation at full rank did not decode.
+#[derive(Debug)]
+pub enum Undecodable {
+    /// These rows were independent to the rank tracker but are not in the field.
+    Redundant(Vec<usize>),
+    /// The result is no honest encoding of any bytes. Only the producer can cause this.
+    Malformed,
+}
+
+/// Payload arithmetic and signatures. A *chunk* is one generation's share of a block's bytes.
+pub trait Backend: Signatures + Sized + 'static {
+    /// A producer's public generators.
+    type Generators: Send + Sync;
+    /// The generators' discrete logarithms, which only the producer knows.
+    type Trapdoor: Send + Sync;
+    /// One generation's commitments, ready for use.
+    type Commitments: Send + Sync;
+    /// A piece that has not been verified.
+    type Piece: Send;
+    /// A piece that has passed verification.
+    type Verified: Clone + Send;
+    /// The verified pieces of one generation.
+    type Recoder: Default + Send;
+
+    /// The length of the block that these bytes stand for.
+    fn block_len(block: &Bytes) -> usize;
+    /// The hash that a header gives for this block.
+    fn hash(block: &Bytes) -> BlockHash;
+    /// Whether these chunks, in order, are the block with this hash.
+    fn matches(chunks: &[Bytes], hash: &BlockHash) -> bool;
+    /// Cuts one generation's chunk out of a block.
+    fn chunk(block: &Bytes, geometry: Geometry, generation: usize) -> Bytes;
+
+    /// Reads the first `width` generators of a roster entry.
+    fn generators(bytes: &[u8], width: usize) -> Option<Self::Generators>;
+    /// Derives a producer's trapdoor.
+    fn trapdoor(seed: &[u8; 32], width: usize) -> Self::Trapdoor;
+    /// Commits to a generation, giving the bytes that its manifest carries.
+    fn commit(trapdoor: &Self::Trapdoor, chunk: &Bytes, shape: Shape) -> Vec<u8>;
+    /// Reads what [`Backend::commit`] wrote.
+    fn commitments(bytes: &[u8], shape: Shape) -> Option<Self::Commitments>;
+
+    /// Reads a piece off the wire.
+    fn parse(bytes: &[u8], shape: Shape) -> Option<Self::Piece>;
+    /// The combination that a piece claims to be.
+    fn coefficients(piece: &Self::Piece) -> &Coefficients;
+
+    /// Verifies a batch. The verdicts come in the order of the claims.
+    fn verify(
+        generators: &Self::Generators,
+        claims: Vec<Claim<'_, Self>>,
+        rng: &mut impl CryptoRng,
+    ) -> Vec<Verdict<Self>>;
+    /// Tells whether pieces are true combinations of a decoded chunk: far cheaper than [`Backend::verify`].
+    fn explainer(chunk: &Bytes, shape: Shape) -> impl Fn(&Self::Piece) -> bool + use<Self>;
+
+    /// Adds a row.
+    fn push(recoder: &mut Self::Recoder, piece: Self::Verified);
+    /// The rows so far.
+    fn rows(recoder: &Self::Recoder) -> &[Self::Verified];
+    /// The combination that a row is.
+    fn row_coefficients(row: &Self::Verified) -> &Coefficients;
+    /// Chooses a fresh combination of the rows.
+    fn draw(recoder: &Self::Recoder, rng: &mut impl Rng) -> Option<Combination>;
+    /// Writes the payloads of these combinations of the rows. On the wire each follows its coefficients.
+    fn recode(recoder: &Self::Recoder, combinations: &[Combination], payloads: &mut [&mut [u8]]);
+    /// Like [`Backend::recode`], for combinations of a chunk's source pieces.
+    fn encode_chunk(
+        chunk: &Bytes,
+        shape: Shape,
+        combinations: &[Combination],
+        payloads: &mut [&mut [u8]],
+    );
+    /// Recovers a chunk from a full set of rows.
+    fn decode(rows: &[Self::Verified], shape: Shape) -> Result<Bytes, Undecodable>;
+
+    /// The chunks of the parity generations.
+    fn make_parity(geometry: Geometry, sources: &[Share]) -> Vec<Bytes>;
+    /// The source generations that `held` lacks, unverified.
+    fn restore(header: &SignedHeader, held: &[Option<Share>]) -> Option<Vec<(usize, Share)>>;
+    /// Pieces of a chunk that all verify only if every combination of it would.
+    fn systematic(chunk: &Bytes, shape: Shape) -> Vec<Self::Piece>;
+
+    /// How many bytes shorter than a real piece this backend's are.
+    fn omitted_from_piece(_shape: Shape) -> usize {
+        0
+    }
+    /// How many bytes shorter than real commitments this backend's are.
+    fn omitted_from_manifest(_shape: Shape) -> usize {
+        0
+    }
+}

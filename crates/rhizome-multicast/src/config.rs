@@ -1,0 +1,219 @@
+//! What a mesh is told when it starts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rhizome_link::{Offer, PeerId};
+use rhizome_overlay::{
+    Identity, MAX_NEIGHBOURS, MemberAddress, OverlayTuning, Pin, Positions, PublicKey, Roster,
+    Standing, SuccessionError,
+};
+use serde::{Deserialize, Serialize};
+
+/// A node is ready once it has this many of the newest blocks.
+pub const READY_WINDOW: usize = 64;
+/// The places that only blocks above the position may take.
+pub const EARLY_BLOCKS: usize = 64;
+/// The most blocks that are kept below the newest [`Config::retain_blocks`], while those are still
+/// spreading, or a node that is catching up has yet to get them.
+pub const SPREADING_BLOCKS: usize = 32;
+
+/// How many blocks that are not entered each producer may have, whatever the others do. The shares make
+/// two windows and the early places, so that one window counts before they are used up.
+pub fn share(retain: usize, producers: usize) -> usize {
+    ((2 * retain + EARLY_BLOCKS) / producers).max(1)
+}
+
+/// A node's settings.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This node's keys.
+    pub identity: Identity,
+    /// The members of the network. A node that is not among them is a follower.
+    pub roster: Arc<Roster>,
+    /// The peers that this node keeps a link with, whatever else happens. Each takes one of the 12 slots.
+    pub pins: Vec<Pin>,
+    /// A ceiling on the rate at which it sends. Below that it finds the rate itself.
+    pub uplink_mbit: Option<u32>,
+    /// A ceiling on the rate at which it lets its neighbours send to it, together.
+    pub downlink_mbit: Option<u32>,
+    /// How many of the newest blocks it keeps, and fetches if it missed them.
+    pub retain_blocks: usize,
+    /// How many neighbours must have told it their heights before it is [synced](crate::Mesh::synced).
+    /// By default three, or half of fewer sources, under the roster and the pins in force.
+    pub publish_quorum: Option<usize>,
+    /// How many neighbours should hold one of this node's blocks before a later one pushes it out of the
+    /// window.
+    pub publish_copies: usize,
+    /// Numbers that only the lab has reason to change.
+    pub tuning: Tuning,
+}
+
+/// Why a mesh cannot start, or change its roster or pins.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConfigError {
+    /// The node is not a member, and follows nobody.
+    #[error("the key {0} is not in the roster; a follower needs a `[[pin]]`")]
+    NotInRoster(PublicKey),
+    /// The node is a hidden member with no sentry.
+    #[error("the roster has no address for this node, so it needs a `[[pin]]` of another member")]
+    NoSentry,
+    /// There are more pins than slots.
+    #[error("there are {0} pins, but a node has only {MAX_NEIGHBOURS} neighbours")]
+    TooManyPins(usize),
+    /// A pin cannot be used.
+    #[error("the pin of {0} is this node itself, or is there twice")]
+    Pin(PublicKey),
+    /// A setting that must be positive is not.
+    #[error("{0} must be at least 1")]
+    Zero(&'static str),
+    /// A new roster cannot follow the one in force.
+    #[error(transparent)]
+    Succession(#[from] SuccessionError),
+}
+
+/// What the lab varies, to tune a mechanism or to show what it is worth. Times are in milliseconds.
+/// Every other number is a constant of the component that uses it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// How neighbours are chosen.
+    pub overlay: OverlayTuning,
+    /// The newest version of the protocol that it offers. A higher one plays a later release.
+    pub newest_protocol: u8,
+    /// Whether blocks are pushed down trees at all. If not, everything is pulled.
+    pub push: bool,
+    /// For how many of the next producers trees are kept ready.
+    pub warm_producers: usize,
+    /// What a relay adds to a route, beyond the link's delay.
+    pub hop_ms: f32,
+    /// The shortest period of feedback, which a block has while it streams in.
+    pub feedback_ms: f32,
+    /// The most unverified pieces of one sender in a batch. It cannot be raised above 20.
+    pub verify_batch: usize,
+    // More parity buys time under heavy loss: at 1,000 Mbit/s and 30 % loss, a share of 17 % against 8 % cut the p99's
+    // excess over the physical limit from 192 to 143 ms, for 1.99 block sizes sent against 1.88 (simulated, 400 nodes).
+    // At 300 Mbit/s twice the parity was worth 10 ± 13 ms. It is off because a fixed share also costs those bytes where
+    // `lean` is judged. Set it to try fast lines with such loss. See journal/redundancy.md.
+    /// Parity generations for each source generation, if that is not to follow the loss.
+    pub parity_share: Option<f32>,
+    /// Whether the producer makes up for stripes that fail with more parity in the others.
+    pub on_demand_parity: bool,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Tuning {
+            overlay: OverlayTuning::default(),
+            newest_protocol: Offer::CURRENT.newest,
+            push: true,
+            warm_producers: 5,
+            hop_ms: 9.0,
+            feedback_ms: 17.0,
+            verify_batch: 20,
+            parity_share: None,
+            on_demand_parity: true,
+        }
+    }
+}
+
+impl Config {
+    /// The most blocks that a node keeps, unless its host is behind the mesh.
+    pub fn most_blocks_kept(&self) -> usize {
+        let producers = self.roster.producers().len();
+        let shares = producers * share(self.retain_blocks, producers);
+        let unentered = self.retain_blocks + EARLY_BLOCKS + shares;
+        let is_given = self.roster.positions() == Positions::Given;
+        self.retain_blocks + SPREADING_BLOCKS + if is_given { unentered } else { 0 }
+    }
+
+    /// How many nodes this node could ever take a block from.
+    pub fn possible_sources(&self) -> usize {
+        let pinned = self.pins.iter().map(|pin| self.roster.standing_of(&pin.key));
+        match self.roster.standing_of(&self.identity.key()) {
+            Standing::Public => {
+                self.roster.public_len() - 1
+                    + pinned.filter(|&standing| standing == Standing::Hidden).count()
+            }
+            // Under an old roster, sentries that have joined since look like followers. The node is not alone for that.
+            Standing::Hidden => {
+                pinned.filter(|&standing| standing != Standing::Follower).count().max(1)
+            }
+            Standing::Follower => self.pins.len(),
+        }
+    }
+
+    /// Where to dial a peer: its pin's address, or else the roster's.
+    pub fn address(&self, peer: PeerId) -> &MemberAddress {
+        let member = self.roster.member(peer);
+        let pin = self.pins.iter().find(|pin| pin.key == member.key && !pin.address.is_none());
+        pin.map_or(&member.address, |pin| &pin.address)
+    }
+
+    /// The peers whose addresses this node may need: its pins, and if it is public the other members.
+    pub fn contacts(&self) -> impl Iterator<Item = (PeerId, &MemberAddress)> {
+        let is_public = self.roster.standing_of(&self.identity.key()) == Standing::Public;
+        let pinned = self.pins.iter().filter_map(|pin| self.roster.id(&pin.key));
+        let peers: BTreeSet<_> = self.roster.ids().filter(|_| is_public).chain(pinned).collect();
+        peers.into_iter().map(|peer| (peer, self.address(peer)))
+    }
+
+    /// [`publish_quorum`](Self::publish_quorum) or its default, and no more than there can be.
+    pub fn quorum(&self) -> usize {
+        let sources = self.possible_sources();
+        self.publish_quorum.unwrap_or(sources.div_ceil(2).min(3)).min(sources)
+    }
+
+    /// [`publish_copies`](Self::publish_copies), or as many as there can be.
+    pub fn copies(&self) -> usize {
+        self.publish_copies.min(self.possible_sources())
+    }
+
+    pub fn is_sole_producer(&self) -> bool {
+        matches!(*self.roster.producers(), [only] if self.roster.member(only).key == self.identity.key())
+    }
+
+    /// These settings with other members and pins.
+    pub fn succeeded_by(&self, next: &Roster, pins: Vec<Pin>) -> Result<Config, ConfigError> {
+        let roster = Arc::new(self.roster.succeeded_by(next)?);
+        let mut config = Config { roster, pins, ..self.clone() };
+        config.validate()?;
+        Ok(config)
+    }
+
+    /// Checks the settings, and has the roster give an id to each follower among this node and its
+    /// pins. Returns this node's.
+    pub fn validate(&mut self) -> Result<PeerId, ConfigError> {
+        let own = self.identity.key();
+        let mut keys = BTreeMap::from([(own, self.identity.link_key())]);
+        for &Pin { key, link_key, .. } in &self.pins {
+            if keys.insert(key, link_key).is_some() {
+                return Err(ConfigError::Pin(key));
+            }
+        }
+        match self.roster.standing_of(&own) {
+            _ if self.pins.len() > MAX_NEIGHBOURS => {
+                return Err(ConfigError::TooManyPins(self.pins.len()));
+            }
+            Standing::Hidden if self.pins.is_empty() => return Err(ConfigError::NoSentry),
+            Standing::Follower if self.pins.is_empty() => {
+                return Err(ConfigError::NotInRoster(own));
+            }
+            _ => {}
+        }
+        for (name, value) in [
+            ("uplink_mbit", self.uplink_mbit.unwrap_or(1) as usize),
+            ("downlink_mbit", self.downlink_mbit.unwrap_or(1) as usize),
+            ("retain_blocks", self.retain_blocks),
+        ] {
+            if value == 0 {
+                return Err(ConfigError::Zero(name));
+            }
+        }
+        let known = |key| self.roster.id(key).map(|id| self.roster.member(id).link_key);
+        if keys.iter().any(|(key, &link_key)| known(key) != Some(link_key)) {
+            self.roster = Arc::new(Roster::clone(&self.roster).with_followers(keys));
+        }
+        self.roster.id(&own).ok_or(ConfigError::NotInRoster(own))
+    }
+}

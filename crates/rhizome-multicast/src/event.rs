@@ -1,0 +1,307 @@
+//! What the mesh asks of the disk and tells the rest of the node.
+
+use bytes::{Buf, BufMut, Bytes};
+use rhizome_overlay::PublicKey;
+use rhizome_wire::header::SignedHeader;
+use rhizome_wire::names::{BlockHash, BlockName, Height};
+use rhizome_wire::spans::Span;
+use serde::{Deserialize, Serialize};
+
+/// A whole block, with all that is needed to serve it to another node.
+#[derive(Clone, Debug)]
+pub struct Block {
+    /// The block's signed header.
+    pub header: SignedHeader,
+    /// One signed manifest for each source generation.
+    pub manifests: Vec<Bytes>,
+    /// The producer's generators, for nodes whose rosters lack them. They may be empty.
+    pub generators: Bytes,
+    /// The block's bytes, split anywhere.
+    pub chunks: Vec<Bytes>,
+}
+
+impl Block {
+    /// The block's bytes as one buffer. They are copied if there are several chunks.
+    pub fn bytes(&self) -> Bytes {
+        match &self.chunks[..] {
+            [whole] => whole.clone(),
+            chunks => chunks.concat().into(),
+        }
+    }
+
+    /// The block's height and hash.
+    pub fn name(&self) -> BlockName {
+        self.header.name()
+    }
+
+    /// All but the block's bytes, for a host that stores blocks itself: what the producer signed,
+    /// without which no other node could verify the pieces. That is about 3 % of a large block.
+    pub fn proof(&self) -> Vec<u8> {
+        let mut proof = Vec::new();
+        for part in [Bytes::copy_from_slice(self.header.as_bytes())].iter().chain(&self.trailer()) {
+            proof.put_u32(part.len() as u32);
+            proof.put_slice(part);
+        }
+        proof.extend(blake3::hash(&proof).as_bytes());
+        proof
+    }
+
+    /// Puts a block together from its [proof](Self::proof) and its bytes, unless either is damaged.
+    pub fn from_parts(proof: &[u8], bytes: Bytes) -> Option<Block> {
+        let (body, checksum) = proof.split_last_chunk::<32>()?;
+        let mut rest = Bytes::copy_from_slice(body);
+        let mut parts = std::iter::from_fn(|| {
+            let len = rest.try_get_u32().ok()? as usize;
+            (len <= rest.len()).then(|| rest.split_to(len))
+        });
+        let header = SignedHeader::parse(&parts.next()?).ok()?;
+        let is_intact = blake3::hash(body) == *checksum && BlockHash::of(&bytes) == header.hash();
+        is_intact.then(|| Block::from_trailer(header, parts.collect(), bytes))
+    }
+
+    /// What a store keeps of a block besides the header and the bytes: the manifests, then the
+    /// generators.
+    pub fn trailer(&self) -> Vec<Bytes> {
+        self.manifests.iter().chain([&self.generators]).cloned().collect()
+    }
+
+    /// Puts a block together from its [trailer](Self::trailer), which 0.2.0 wrote without generators.
+    pub fn from_trailer(header: SignedHeader, mut trailer: Vec<Bytes>, bytes: Bytes) -> Block {
+        let has_generators = trailer.len() > header.fields().geometry.sources();
+        let generators = trailer.pop_if(|_| has_generators).unwrap_or_default();
+        Block { header, manifests: trailer, generators, chunks: vec![bytes] }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.manifests.len() == self.header.fields().geometry.sources()
+    }
+}
+
+/// How a call to [`Mesh::fetch`](crate::Mesh::fetch) ended.
+#[derive(Clone, Debug)]
+pub struct Fetched {
+    /// What was asked for.
+    pub name: BlockName,
+    /// The block, or why it has not come in time.
+    pub block: Result<Block, NoBlock>,
+}
+
+/// Why a call to [`Mesh::fetch`](crate::Mesh::fetch) ended without the block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoBlock {
+    /// The node was ready and running all through the search, asked the whole mesh, and had no offer.
+    NotFound,
+    /// A neighbour has offered the block, or part of it is here.
+    Arriving,
+    /// The node cannot tell. It was not ready, paused or busy with other searches, or the host has cancelled
+    /// the block.
+    Unknown,
+}
+
+/// A peer that was proven to have sent bad pieces, or a query or offer with a false signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutOff {
+    /// The peer's Ed25519 key.
+    pub key: PublicKey,
+    /// What the peer did.
+    pub reason: String,
+    /// How many of the peer's pieces were being verified when one failed. The search stops at the
+    /// first bad one, so all of them count as bad.
+    pub bad_pieces: u32,
+}
+
+/// What a node's disk remembers when it starts.
+#[derive(Clone, Debug, Default)]
+pub struct Recovered {
+    /// Delivered blocks whose bytes are on disk.
+    pub held: Vec<SignedHeader>,
+    /// Delivered blocks whose bytes are damaged or missing, to be fetched again.
+    pub lost: Vec<SignedHeader>,
+    /// The blocks of [`Event::Rival`] that are kept.
+    pub rivals: Vec<BlockName>,
+    /// The last [`Event::Released`].
+    pub released: Height,
+    /// The highest height that has been pruned, or 0.
+    pub floor: Height,
+    /// The host has given a position before, so the node prunes nothing until the host gives one again.
+    pub was_given_position: bool,
+    /// The last [`Event::Entered`].
+    pub entered: Vec<Span>,
+    /// The last [`Event::Bulletins`].
+    pub bulletins: Bytes,
+    /// The last [`Event::Skips`]. It is empty if there was none, or if the disk has damaged it.
+    pub skips: Bytes,
+    /// The last [`Event::Epoch`]. It is empty if there was none, or if the disk has damaged it.
+    pub epoch: Bytes,
+    /// Which release began the disk.
+    pub origin: Origin,
+    /// Blocks that this node signed but has not delivered to itself.
+    pub unfinished: Vec<(SignedHeader, Bytes)>,
+    /// Peers that stay cut off.
+    pub cut_offs: Vec<CutOff>,
+    /// The keys of the last neighbours.
+    pub neighbours: Vec<PublicKey>,
+    /// The last [`Event::Rates`].
+    pub rates: Rates,
+}
+
+/// Which release began a node's disk, and so by which rule its oldest blocks were confirmed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Origin {
+    /// The host has no disk, and gets no [`Event::Epoch`].
+    #[default]
+    Memory,
+    /// A release with epochs. The host says so of any disk that has ever had an epoch.
+    Own,
+    /// Release 0.3.0, in which each producer had a jury.
+    Juries,
+    /// An earlier release, which counted copies. A disk that 0.3.0 took over counts here if it still
+    /// held a block of that earlier release.
+    Copies,
+}
+
+/// The most bytes in an [`Event::Epoch`].
+pub const MAX_EPOCH_LEN: usize = 16 << 10;
+
+/// What a node has found out about its own line.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Rates {
+    /// The uplink's rate in Mbit/s, if it has been measured.
+    pub uplink_mbit: Option<u32>,
+    /// The downlink's rate in Mbit/s, if it has been full.
+    pub downlink_mbit: Option<u32>,
+}
+
+/// Output of [`Mesh::poll_event`](crate::Mesh::poll_event), to be acted on in order.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// This node signed a block. Sync the header and the bytes, then call
+    /// [`handle_saved`](crate::Mesh::handle_saved). Nothing is sent before that.
+    Signed {
+        /// The header.
+        header: SignedHeader,
+        /// The whole block.
+        bytes: Bytes,
+    },
+    /// A block that was to be published is dropped unseen, since the host has got another at its height.
+    Overtaken {
+        /// The other block.
+        by: BlockName,
+    },
+    /// A generation decoded. The block's hash does not cover it yet, but writing it now keeps the
+    /// final sync short.
+    Chunk {
+        /// The block's height.
+        height: Height,
+        /// Where in the block the bytes belong.
+        offset: usize,
+        /// The bytes.
+        bytes: Bytes,
+        /// How many more generations must come before the block is whole.
+        lacking: usize,
+        /// False while catching up, which must not delay a live block's sync.
+        live: bool,
+    },
+    /// Forget the chunks of a block that was given up on.
+    Discard {
+        /// The block's height.
+        height: Height,
+    },
+    /// A block matches its signed hash. Sync it, record the delivery unless the height is already
+    /// recorded, then call [`handle_stored`](crate::Mesh::handle_stored).
+    Complete {
+        /// The block. Its chunks are those of the [`Event::Chunk`]s.
+        block: Block,
+        /// False while catching up.
+        live: bool,
+    },
+    /// A block that the host asked for by hash, or signed as a rival, matches its signed hash. It
+    /// is not the one that this node takes for its height unasked. Deliver it, unless it has been
+    /// delivered already or the log no longer shows whether it has. Once it is durably recorded, or has
+    /// failed, call [`handle_rival_stored`](crate::Mesh::handle_rival_stored).
+    Rival(Block),
+    /// Somebody wants a block that may be in the store. Read it, check it and call
+    /// [`handle_loaded`](crate::Mesh::handle_loaded).
+    Load {
+        /// The block.
+        name: BlockName,
+    },
+    /// Two different blocks have been signed for a height.
+    Disputed {
+        /// The height.
+        height: Height,
+        /// The block that this node takes unasked, and the other.
+        hashes: [BlockHash; 2],
+    },
+    /// The watermark has risen: no height up to this one is ever delivered again. Record that
+    /// durably, with a gap for each height that was not delivered, and then remove the blocks.
+    Prune {
+        /// The highest height that is no longer kept.
+        height: Height,
+        /// A sole producer has skipped the heights above this one, up to `height`, and the witnesses
+        /// will confirm no block there. They are no gap.
+        last_block: Height,
+    },
+    /// The host has given its first position since the start. Remember that as
+    /// [`Recovered::was_given_position`].
+    GivenPosition,
+    /// The delivered blocks whose heights the consensus has entered, highest first. After a restart
+    /// they show where the chain was. Store the newest list durably, though nothing need wait for that.
+    Entered(Vec<Span>),
+    /// The keepers' newest bulletins, to start from at the next start. Store them as durably. They need no checksum.
+    Bulletins(Bytes),
+    /// What this node has proven and waived of the heights that headers skip. Store it as durably, with a
+    /// checksum. Losing it costs needless gaps and receipts, but no right answer.
+    Skips(Bytes),
+    /// The witnesses in office, in at most [`MAX_EPOCH_LEN`] bytes. Replace the last record atomically, with a
+    /// checksum, and sync it. Then call [`handle_epoch_saved`](crate::Mesh::handle_epoch_saved); no other
+    /// comes before that. The record must not outlive a block that was reported as stored before it.
+    Epoch(Bytes),
+    /// Another member's host has [sent](crate::Mesh::send_message) this node's host some bytes.
+    Message(Message),
+    /// A peer was cut off. Store this durably.
+    CutOff(CutOff),
+    /// One producer has signed two different blocks for a height. Keep their headers, which
+    /// [`Equivocation::verify`](crate::Equivocation::verify) checks.
+    Evidence {
+        /// The producer's key.
+        producer: PublicKey,
+        /// The height concerned.
+        height: Height,
+        /// The header that this node accepted.
+        first: Bytes,
+        /// The other.
+        second: Bytes,
+    },
+    /// The keys of the present neighbours, to try first at the next start.
+    Neighbours(Vec<PublicKey>),
+    /// The host has [released](crate::Mesh::release) all of this node's own blocks up to this height. Storing that
+    /// needs no sync: with an older height, the host only asks again about more blocks after a start.
+    Released(Height),
+    /// The rates to start from at the next start.
+    Rates(Rates),
+}
+
+/// Bytes from another member's host, which this node's may [answer](crate::Mesh::reply).
+#[derive(Clone, Debug)]
+pub struct Message {
+    /// The member, whose key has authenticated the bytes.
+    pub from: PublicKey,
+    /// The bytes. Unless they came over a link, they may be a replay of earlier ones.
+    pub bytes: Bytes,
+    pub path: ReplyPath,
+}
+
+/// The way back to the sender of a [`Message`].
+#[derive(Clone, Copy, Debug)]
+pub enum ReplyPath {
+    Link,
+    Direct {
+        route: rhizome_link::Route,
+        ticket: u64,
+        /// The length of the request's frame, which the reply's may not exceed.
+        room: usize,
+    },
+    /// The message is itself the reply to a direct request.
+    None,
+}

@@ -1,0 +1,148 @@
+//! The slow work: signatures, verification, decoding, commitments, parity and hashing.
+//!
+//! A job owns all that it needs, so it can run on any thread, and jobs may finish in any order.
+
+mod restore;
+mod types;
+mod verify;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rhizome_codec::Geometry;
+use rhizome_link::{PeerId, Time};
+use rhizome_overlay::Identity;
+use rhizome_wire::header::{Header, SignedHeader};
+use rhizome_wire::manifest::Manifest;
+
+pub use self::restore::{Restore, Restored};
+pub use self::types::Work;
+pub use self::types::{
+    BlockId, Challenge, Commitments, LazyGenerators, Opened, Origin, Suspect, Ticket,
+};
+use crate::backend::Backend;
+use crate::backend::{Shape, Share, Undecodable, Verdict};
+
+/// Something to [`run`](Job::run) on a worker thread, or on the spot if an [`Allowance`](crate::Allowance) admits it.
+/// Its result carries the time at which it was handed out.
+pub struct Job<B: Backend>(pub Task<B>, pub Time);
+
+/// The result of a [`Job`], for [`Mesh::handle_done`](crate::Mesh::handle_done).
+pub struct Done<B: Backend>(pub Outcome<B>, pub Time);
+
+pub enum Task<B: Backend> {
+    Sign { identity: Identity, header: Header, bytes: Bytes },
+    Commit(Commit<B>),
+    Header { from: PeerId, header: SignedHeader, born: Option<Time> },
+    Manifest { from: PeerId, block: BlockId, header: SignedHeader, generation: usize, bytes: Bytes },
+    Verify { challenge: Challenge<B>, suspects: Vec<Suspect<B>> },
+    Decode { block: BlockId, generation: usize, shape: Shape, rows: Vec<B::Verified> },
+    Parity { block: BlockId, geometry: Geometry, sources: Vec<Share> },
+    Restore(Restore<B>),
+    Hash { block: BlockId, header: SignedHeader, chunks: Vec<Bytes> },
+}
+
+pub struct Commit<B: Backend> {
+    pub identity: Identity,
+    pub trapdoor: Arc<B::Trapdoor>,
+    pub block: BlockId,
+    pub header: SignedHeader,
+    pub generation: usize,
+    pub chunk: Bytes,
+}
+
+pub enum Outcome<B: Backend> {
+    Signed { header: SignedHeader, bytes: Bytes },
+    Committed { block: BlockId, generation: usize, manifest: Manifest },
+    Header { from: PeerId, header: SignedHeader, born: Option<Time>, signed: bool },
+    Manifest { from: PeerId, block: BlockId, generation: usize, found: Result<Opened<B>, Bytes> },
+    Verified { senders: Vec<PeerId>, verdicts: Vec<(Origin, Verdict<B>)> },
+    Decoded { block: BlockId, generation: usize, chunk: Result<Bytes, Undecodable> },
+    Parity { block: BlockId, parity: Vec<Bytes> },
+    Restored { block: BlockId, found: Option<Vec<Restored<B>>> },
+    Hashed { block: BlockId, matches: bool },
+}
+
+impl<B: Backend> Job<B> {
+    /// Does the work.
+    pub fn run(self) -> Done<B> {
+        let outcome = match self.0 {
+            Task::Sign { identity, header, bytes } => {
+                let header = Header { hash: B::hash(&bytes), ..header }.sign::<B>(&identity);
+                Outcome::Signed { header, bytes }
+            }
+            Task::Commit(Commit { identity, trapdoor, block, header, generation, chunk }) => {
+                let shape = Shape::of(header.fields().geometry, generation);
+                let commitments = B::commit(&trapdoor, &chunk, shape);
+                let manifest = Manifest::sign::<B>(&identity, &header, generation, commitments);
+                Outcome::Committed { block, generation, manifest }
+            }
+            Task::Header { from, header, born } => {
+                Outcome::Header { from, signed: header.is_signed::<B>(), header, born }
+            }
+            Task::Manifest { from, block, header, generation, bytes } => {
+                let found = Opened::verify(&header, generation, bytes.clone()).ok_or(bytes);
+                Outcome::Manifest { from, block, generation, found }
+            }
+            Task::Verify { challenge, suspects } => {
+                let mut senders: Vec<_> =
+                    suspects.iter().map(|suspect| suspect.origin.sender).collect();
+                senders.dedup();
+                Outcome::Verified { senders, verdicts: verify::verify(&challenge, suspects) }
+            }
+            Task::Decode { block, generation, shape, rows } => {
+                Outcome::Decoded { block, generation, chunk: B::decode(&rows, shape) }
+            }
+            Task::Parity { block, geometry, sources } => {
+                Outcome::Parity { block, parity: B::make_parity(geometry, &sources) }
+            }
+            Task::Restore(restore) => {
+                Outcome::Restored { block: restore.block, found: restore.run() }
+            }
+            Task::Hash { block, header, chunks } => {
+                Outcome::Hashed { block, matches: B::matches(&chunks, &header.hash()) }
+            }
+        };
+        Done(outcome, self.1)
+    }
+
+    /// What [`run`](Job::run) will have to do, if all that it verifies is honest.
+    pub fn work(&self) -> Work {
+        let none = Work::default();
+        let pieces =
+            |header: &SignedHeader, generation| header.fields().geometry.pieces(generation);
+        match &self.0 {
+            Task::Sign { header, .. } => {
+                Work { signed: 1, hashed: header.geometry.block_len(), ..none }
+            }
+            Task::Commit(Commit { header, generation, .. }) => {
+                Work { signed: 1, committed: pieces(header, *generation), ..none }
+            }
+            Task::Header { .. } => Work { signatures: 1, ..none },
+            Task::Manifest { header, generation, .. } => {
+                Work { signatures: 1, decompressed: pieces(header, *generation), ..none }
+            }
+            Task::Verify { suspects, .. } => {
+                let mut touched: Vec<_> = suspects
+                    .iter()
+                    .filter(|suspect| suspect.decoded.is_none())
+                    .map(|suspect| (suspect.origin.block.height, suspect.origin.generation))
+                    .collect();
+                let batch_pieces = touched.len();
+                touched.sort_unstable();
+                touched.dedup();
+                Work {
+                    checks: usize::from(batch_pieces > 0),
+                    batch_generations: touched.len(),
+                    batch_pieces,
+                    explained: suspects.len() - batch_pieces,
+                    ..none
+                }
+            }
+            Task::Decode { shape, .. } => Work { decoded: shape.pieces, ..none },
+            Task::Parity { geometry, .. } => Work { parity_from: geometry.block_len(), ..none },
+            Task::Restore(restore) => restore.work(),
+            Task::Hash { header, .. } => Work { hashed: header.block_len(), ..none },
+        }
+    }
+}

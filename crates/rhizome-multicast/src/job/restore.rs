@@ -1,0 +1,65 @@
+//! The job that works out a block's missing generations from its parity.
+//!
+//! A restored generation is served to others like any other, and the parity may be false. So the
+//! job checks each against its signed manifest first, or false parity could get this node cut off.
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rhizome_wire::header::SignedHeader;
+
+use super::types::{BlockId, Challenge, Opened, Work};
+use crate::backend::Backend;
+use crate::backend::{Claim, Shape, Share, Verdict};
+
+pub struct Restore<B: Backend> {
+    pub block: BlockId,
+    pub header: SignedHeader,
+    /// For each generation, its chunk and manifest if it is decoded.
+    pub held: Vec<Option<Share>>,
+    /// For each generation that is not decoded, its manifest if that has come.
+    pub opened: Vec<Option<Opened<B>>>,
+    pub challenge: Challenge<B>,
+}
+
+pub struct Restored<B: Backend> {
+    pub generation: usize,
+    pub opened: Opened<B>,
+    pub chunk: Bytes,
+}
+
+impl<B: Backend> Restore<B> {
+    /// Gives nothing if the parity is false.
+    pub(super) fn run(mut self) -> Option<Vec<Restored<B>>> {
+        let mut found = Vec::new();
+        for (generation, Share { chunk, note }) in B::restore(&self.header, &self.held)? {
+            let known = self.opened[generation].take();
+            let opened = known.or_else(|| Opened::verify(&self.header, generation, note))?;
+            found.push(Restored { generation, opened, chunk });
+        }
+        let mut claims = Vec::new();
+        for Restored { generation, opened, chunk } in &found {
+            let commitments = opened.commitments.as_deref()?;
+            let pieces =
+                B::systematic(chunk, Shape::of(self.header.fields().geometry, *generation));
+            claims.extend(pieces.into_iter().map(|piece| Claim { sender: 0, commitments, piece }));
+        }
+        let Challenge { generators, seed } = &self.challenge;
+        let verdicts = B::verify(generators.get()?, claims, &mut StdRng::from_seed(*seed));
+        verdicts.iter().all(|verdict| matches!(verdict, Verdict::Valid(_))).then_some(found)
+    }
+
+    pub(super) fn work(&self) -> Work {
+        let geometry = self.header.fields().geometry;
+        let mut work = Work { restored: geometry.block_len(), checks: 1, ..Work::default() };
+        for generation in (0..geometry.sources()).filter(|&source| self.held[source].is_none()) {
+            work.batch_generations += 1;
+            work.batch_pieces += geometry.pieces(generation);
+            if self.opened[generation].is_none() {
+                work.signatures += 1;
+                work.decompressed += geometry.pieces(generation);
+            }
+        }
+        work
+    }
+}

@@ -1,0 +1,56 @@
+//! The half of the Rhizome protocol that moves pieces: trees, rates, checks and recoding.
+//!
+//! It does no I/O, reads no clock, and does not decide which blocks exist. `rhizome-mesh` opens and closes the
+//! [`Transfers`](transfers::Transfers) of a [`Multicast`](multicast::Multicast), and hears of them by
+//! [`Report`](output::Report)s.
+//!
+//! Programs use `rhizome-mesh`. Whatever that does not export may change in any release.
+
+#![expect(missing_docs, reason = "most items are public only for `rhizome-mesh`")]
+#![allow(clippy::len_without_is_empty, reason = "it would ask for methods that nobody calls")]
+
+// Each group of modules uses only its own and those above it.
+
+// Settings and plain data.
+pub mod backend;
+pub mod config;
+pub mod event;
+pub mod evidence;
+pub mod report;
+pub mod time;
+
+// Work for other threads.
+pub mod allowance;
+pub mod job;
+
+// What the neighbours are worth, and the trees through them.
+mod congestion;
+pub mod neighbourhood;
+pub mod neighbours;
+pub mod score;
+pub mod slot;
+mod socket_lag;
+mod trees;
+
+// What goes out next.
+pub mod messages;
+pub mod output;
+pub mod uplink;
+
+// The blocks in memory: pushed down the trees, and pulled when late.
+pub mod transfer;
+pub mod transfers;
+
+// A block's way in.
+pub mod intake;
+mod verify;
+
+// What the trace samples of all these.
+mod sampler;
+
+// Dispatch.
+pub mod multicast;
+
+#[cfg(any(test, feature = "fixtures"))]
+#[allow(clippy::unwrap_used, reason = "only tests call it")]
+pub mod fixtures;

@@ -1,0 +1,357 @@
+//! The half of a node that moves pieces, as one state machine.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::{SmallRng, StdRng};
+use rand::{RngExt, SeedableRng};
+use rhizome_link::{Class, Offer, PeerId, Route, Sending, Time, ip_overhead};
+use rhizome_overlay::Overlay;
+use rhizome_wire::names::Height;
+use rhizome_wire::wire::{Advert, Frame, piece_wire_bytes};
+
+use crate::backend::Backend;
+use crate::config::{Config, ConfigError};
+use crate::congestion::{Congestion, PADDING_LEN};
+use crate::event::{Event, Recovered, ReplyPath};
+use crate::intake::{Fate, Intake, Listing};
+use crate::job::{BlockId, Task};
+use crate::messages::Messages;
+use crate::neighbourhood::Neighbourhood;
+use crate::output::Output;
+use crate::sampler::Sampler;
+use crate::score::Scores;
+use crate::slot::{Sender, Slot};
+use crate::time::{TIMER_SLACK, Timer};
+use crate::transfer::{Link, Transfer};
+use crate::transfers::Transfers;
+use crate::uplink::{Outgoing, Transmit, Uplink};
+use crate::verify::Verifier;
+
+/// A longer stall is a pause of this node alone, through which the mesh has moved on.
+const LONGEST_STALL: Duration = Duration::from_millis(200);
+/// How soon adverts are answered while a block is on its way and some stripe has no parent.
+const URGENT_UPKEEP: Duration = Duration::from_millis(3);
+
+/// A node's links, trees and blocks in memory. Its owner decides which blocks those are.
+pub struct Multicast<B: Backend> {
+    pub config: Config,
+    pub overlay: Overlay,
+    pub around: Neighbourhood,
+    pub transfers: Transfers<B>,
+    pub intake: Intake<B>,
+    pub messages: Messages,
+    pub out: Output<B>,
+    pub sampler: Sampler,
+    /// For coding coefficients and for breaking ties. Nothing is lost if it can be predicted.
+    pub rng: SmallRng,
+}
+
+impl<B: Backend> Multicast<B> {
+    /// `seed` must be fresh and secret.
+    pub fn new(
+        now: Time,
+        mut config: Config,
+        recovered: &Recovered,
+        seed: [u8; 32],
+    ) -> Result<Self, ConfigError> {
+        let (me, roster, tuning) = (config.validate()?, &config.roster, config.tuning);
+        let mut secret_rng = StdRng::from_seed(seed);
+        let mut rng = SmallRng::from_rng(&mut secret_rng);
+        let congestion = Congestion::new(config.uplink_mbit, config.downlink_mbit, recovered.rates);
+        let uplink = congestion.uplink_rate();
+        let known: Vec<_> =
+            recovered.neighbours.iter().filter_map(|key| roster.find(key)).collect();
+        let seed = secret_rng.random();
+        let offer = Offer { newest: tuning.newest_protocol, ..Offer::CURRENT };
+        let scores = Scores::new(recovered.cut_offs.iter().map(|cut_off| cut_off.key));
+        let around = Neighbourhood::new(me, roster.len(), tuning, scores, congestion);
+        let overlay =
+            Overlay::offering(offer, now, &config.identity, me, Arc::clone(roster), &known, seed)
+                .with_pins(&config.pins)
+                .with_tuning(tuning.overlay)
+                .with_trace(around.trace.clone());
+        let mut out = Output::new(Uplink::new(uplink));
+        out.timers.set(Timer::Upkeep, now + Timer::Upkeep.period().mul_f32(rng.random()));
+
+        Ok(Multicast {
+            intake: Intake::new(Verifier::new(Arc::clone(roster), tuning.verify_batch, secret_rng)),
+            config,
+            overlay,
+            around,
+            transfers: Transfers::default(),
+            messages: Messages::default(),
+            out,
+            sampler: Sampler::default(),
+            rng,
+        })
+    }
+
+    // ---- Time ----
+
+    /// Takes note of how late the driver has come to the timers.
+    pub fn record_lateness(&mut self, now: Time) {
+        let late = now - self.out.timers.next();
+        self.around.congestion.record_stall(now, late);
+        if late > TIMER_SLACK {
+            let stall = (late - TIMER_SLACK).min(LONGEST_STALL);
+            self.transfers.iter_mut().for_each(|transfer| transfer.record_stall(stall));
+        }
+        self.sampler.record_late_timer(late);
+    }
+
+    /// Tells the overlay, the host and the trace how the links stand.
+    pub fn handle_upkeep(&mut self, now: Time) {
+        if self.around.neighbours.iter().any(|(_, neighbour)| neighbour.rates.is_held_back) {
+            self.overlay.record_full_downlink(now);
+        }
+        self.out.events.extend(self.around.congestion.poll_remember().map(Event::Rates));
+        let (backlog, control) = (self.backlog(), self.out.counters.control_bytes);
+        self.sampler.handle_upkeep(now, &self.around, &self.transfers, backlog, control);
+    }
+
+    /// When the next timer, check or send is due.
+    pub fn poll_timeout(&self) -> Time {
+        let timers = self.overlay.poll_timeout().min(self.out.timers.next());
+        let timers = timers.min(self.around.congestion.poll_timeout()).min(self.padding_at());
+        match self.transfers.iter().map(Transfer::poll_timeout).min() {
+            Some(feedback) => (timers.min(feedback))
+                .min(self.out.uplink.poll_timeout())
+                .min(self.intake.poll_timeout(&self.around)),
+            None => timers,
+        }
+    }
+
+    // ---- Blocks ----
+
+    /// Sends a block down the trees, as published at `born`. Unless it `is_new`, it is being sent again.
+    pub fn go_live(&mut self, now: Time, id: BlockId, born: Time, is_new: bool) {
+        let Multicast { config, transfers, around, out, .. } = self;
+        let Some(transfer) = transfers.find_mut(id) else { return };
+        let (producer, header) = (transfer.block().producer(), transfer.block().header().fields());
+        let root = header.lender(&config.roster).unwrap_or(producer);
+        if around.trees.follow_block(now, config, header, (producer, root)) {
+            out.timers.advance(Timer::Upkeep, now);
+        }
+        transfer.set_root(root);
+        transfer.go_live(now, born, is_new, around);
+        if transfer.block().is_own() {
+            transfer.offer_everything(now, around, &mut out.uplink);
+            self.intake.finish(transfer, out);
+        }
+        out.review_at_once(now);
+    }
+
+    /// Ends an attempt.
+    pub fn close(&mut self, id: BlockId) -> Option<Box<Transfer<B>>> {
+        let transfer = self.transfers.remove(id)?;
+        self.out.uplink.forget(id);
+        self.intake.handle_closed(transfer.block());
+        Some(transfer)
+    }
+
+    /// Takes in a piece or a manifest. `listing` is not called for a piece of a block in memory.
+    pub fn handle_data(
+        &mut self,
+        now: Time,
+        from: Sender,
+        payload: &[u8],
+        listing: impl Fn(Height) -> Listing,
+    ) -> Fate {
+        let Multicast { transfers, around, out, .. } = self;
+        let fate = self.intake.handle_data(now, (from, payload), listing, transfers, around, out);
+        if matches!(fate, Fate::Innovative | Fate::Surplus) {
+            let bytes = piece_wire_bytes(self.config.roster.width());
+            around.socket.record_piece(now);
+            around.congestion.received(now, from.slot, bytes, fate == Fate::Innovative);
+        }
+        fate
+    }
+
+    /// The next piece of work for a worker thread. Those given first matter most.
+    pub fn poll_task(&mut self, now: Time) -> Option<Task<B>> {
+        let task = self.out.tasks.pop_front();
+        let batch = || {
+            let batch = self.intake.poll_batch(now, &self.transfers, &self.around)?;
+            self.out.counters.checks += 1;
+            Some(batch)
+        };
+        task.or_else(batch).or_else(|| self.intake.poll_unlisted())
+    }
+
+    // ---- Sending ----
+
+    /// Replaces the contents of `out` with the next datagrams to send.
+    pub fn poll_transmit(&mut self, now: Time, out: &mut Vec<u8>) -> Option<Transmit> {
+        if let Some(transmit) = self.poll_overlay(now, out) {
+            return Some(transmit);
+        }
+        loop {
+            let outgoing = self.poll_outgoing(now)?;
+            if let Some(transmit) = self.seal(now, &outgoing, out) {
+                return Some(transmit);
+            }
+        }
+    }
+
+    /// The next probe, handshake, keepalive, direct datagram or padding.
+    pub fn poll_overlay(&mut self, now: Time, out: &mut Vec<u8>) -> Option<Transmit> {
+        out.clear();
+        let next = self.overlay.poll_sending(now, out).or_else(|| {
+            let route = self.messages.poll_transmit(out)?;
+            let is_expendable = rhizome_link::is_direct_reply(out);
+            Some(Sending { is_expendable, ..Sending::single(route, out.len()) })
+        });
+        let Some(sending) = next else { return self.poll_padding(now, out) };
+        let headers = out.len() / sending.segment_size * ip_overhead(sending.route.remote);
+        self.out.uplink.record_sent(now, out.len() + headers);
+        Some(sending.into())
+    }
+
+    fn padding_at(&self) -> Time {
+        if self.around.congestion.wants_padding() {
+            self.out.uplink.padding_at()
+        } else {
+            Time::MAX
+        }
+    }
+
+    fn poll_padding(&mut self, now: Time, out: &mut Vec<u8>) -> Option<Transmit> {
+        if now < self.padding_at() {
+            return None;
+        }
+        let ((slot, packets), frame_len) = (self.around.congestion.poll_padding()?, PADDING_LEN);
+        let (peer, frames) = (self.around.neighbours.get(slot)?.id, vec![0; packets * frame_len]);
+        self.out.counters.padding_bytes += frames.len() as u64;
+        self.out.uplink.wake(now);
+        self.seal(
+            now,
+            &Outgoing { peer, class: Class::Padding, frames, frame_len, omitted: 0 },
+            out,
+        )
+    }
+
+    /// The next frames, which must be sealed before any others are polled.
+    pub fn poll_outgoing(&mut self, now: Time) -> Option<Outgoing> {
+        if !self.out.uplink.has_control() && !self.transfers.is_empty() {
+            let backlog = self.backlog();
+            self.transfers.iter_mut().for_each(|transfer| {
+                transfer.queue_feedback(
+                    now,
+                    backlog,
+                    &self.around,
+                    &mut self.out.uplink,
+                    &mut self.rng,
+                )
+            });
+        }
+        if let Some(control) = self.out.uplink.poll_control() {
+            return Some(control);
+        }
+        self.out.uplink.hold(self.intake.overdue(now, &self.around));
+        while let Some((slot, queued)) = self.out.uplink.poll_burst(now) {
+            let Some(peer) = self.around.neighbours.get(slot).map(|neighbour| neighbour.id) else {
+                continue;
+            };
+            let Some(transfer) = self.transfers.find_mut(queued.block) else { continue };
+            let next_number = self.overlay.next_number(peer);
+            let link =
+                Link { slot, next_number, uplink_bits_per_s: self.around.congestion.run_rate() };
+            if let Some(run) =
+                transfer.serve(now, link, queued, &self.around, &mut self.out, &mut self.rng)
+            {
+                let bytes = run.wire_bytes(self.overlay.stats(peer)?.path.address);
+                self.out.uplink.record_burst(now, slot, bytes);
+                return Some(run);
+            }
+        }
+        None
+    }
+
+    /// Seals frames into `out`, and counts them against the uplink.
+    pub fn seal(&mut self, now: Time, outgoing: &Outgoing, out: &mut Vec<u8>) -> Option<Transmit> {
+        out.clear();
+        let (mut to, first) = (None, self.overlay.next_number(outgoing.peer));
+        for frame in outgoing.frames.chunks(outgoing.frame_len) {
+            to = Some(self.overlay.seal(now, outgoing.peer, outgoing.class, frame, out)?);
+        }
+        // If the path's MTU is too small for a frame, `out` has only its first fragment. The others
+        // are counted when `poll_overlay` gives them.
+        let (to, count) = (to?, outgoing.frames.len() / outgoing.frame_len);
+        let (segment_size, omitted) = (out.len() / count, outgoing.omitted);
+        let bytes = count * (segment_size + omitted + ip_overhead(to));
+        self.out.uplink.record_sent(now, bytes);
+        if let Some(slot) = self.around.neighbours.slot_of(outgoing.peer) {
+            let numbers = first..self.overlay.next_number(outgoing.peer);
+            self.around.congestion.sent(now, slot, outgoing.class, numbers, bytes);
+        }
+        let (Route { local: source, .. }, offload) = self.overlay.way(outgoing.peer)?;
+        Some(Transmit { to, source, segment_size, omitted, offload, is_expendable: false })
+    }
+
+    /// Sends a member a message or a question, by the shortest way.
+    pub fn ask(&mut self, now: Time, member: PeerId, frame: &Frame<'_>) {
+        let Multicast { messages, overlay, config, around, out, .. } = self;
+        let to = (member, overlay.addresses(member));
+        messages.send(now, to, frame, config, around, &mut out.uplink);
+    }
+
+    /// Answers a message or a question the way that it came.
+    pub fn answer(&mut self, now: Time, to: (PeerId, ReplyPath), frame: &Frame<'_>) {
+        let Multicast { messages, config, around, out, .. } = self;
+        messages.reply(now, to, frame, config, around, &mut out.uplink);
+    }
+
+    /// How long the uplink needs for what is queued.
+    pub fn backlog(&self) -> Duration {
+        self.out.uplink.backlog(self.config.roster.width(), self.around.congestion.uplink_rate())
+    }
+
+    // ---- Links and trees ----
+
+    /// Takes in the links' latest estimates, and sets the rates by them.
+    pub fn refresh_links(&mut self, now: Time) {
+        let before = self.around.congestion.uplink_rate();
+        self.out.counters.rate_cuts += self.around.refresh(now, |id| self.overlay.stats(id));
+        if self.around.congestion.uplink_rate() < before / 2 {
+            self.transfers.iter_mut().for_each(Transfer::forgive_waste);
+        }
+        for (peer, grant) in self.around.grants(self.transfers.demand(now)) {
+            self.overlay.set_grant(peer, grant);
+            self.overlay.set_congested(peer, self.around.congestion.is_uplink_congested(now));
+        }
+        self.out.uplink.set_rates(
+            now,
+            self.around.congestion.pacing_rate(),
+            &self.around.neighbours,
+        );
+    }
+
+    pub fn handle_advert(&mut self, now: Time, slot: Slot, advert: Advert) {
+        if let Some(producer) = self.around.trees.handle_advert(slot, advert)
+            && self
+                .transfers
+                .blocks()
+                .any(|transfer| transfer.root() == producer && transfer.is_live(now))
+        {
+            self.out.timers.advance(Timer::Upkeep, now + URGENT_UPKEEP);
+        }
+    }
+
+    /// Tends the trees of the producers that are next, by the position and the newest height.
+    pub fn review_trees(&mut self, now: Time, heights: (Option<Height>, Height)) {
+        let Neighbourhood { neighbours, trees, .. } = &mut self.around;
+        let range = |id| self.overlay.producer_delay(now, id);
+        let review = trees.review(now, &self.config, neighbours, heights, range, &mut self.rng);
+        self.out.counters.route_changes += review.changes as u64;
+        if review.started {
+            self.out.timers.advance(Timer::Upkeep, now);
+        }
+        if !review.adverts.is_empty() {
+            self.overlay.set_needs_route(now, trees.poll_starved(now));
+        }
+        for (peer, adverts) in review.adverts {
+            self.out.uplink.queue_control(peer, &Frame::Adverts(adverts));
+        }
+    }
+}

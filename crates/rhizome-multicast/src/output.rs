@@ -1,0 +1,91 @@
+//! All that the mesh has for its driver to pick up. Every component writes here.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use rhizome_link::{PeerId, Time};
+use rhizome_wire::header::SignedHeader;
+use rhizome_wire::wire::Frame;
+
+use crate::backend::Backend;
+use crate::event::Event;
+use crate::evidence::Equivocation;
+use crate::job::{BlockId, Task};
+use crate::neighbours::Neighbours;
+use crate::report::Counters;
+use crate::score::Observation;
+use crate::time::{Timer, Timers};
+use crate::uplink::Uplink;
+
+/// News of an attempt, for whoever decides about heights.
+pub enum Report {
+    /// A source generation is decoded. The fields are those of [`Event::Chunk`].
+    Decoded { block: BlockId, offset: usize, bytes: Bytes, lacking: usize, live: bool },
+    /// The producer has signed two manifests for one generation.
+    SecondManifest(BlockId),
+    /// The producer has signed what cannot be decoded, so the attempt should end.
+    Hopeless(BlockId),
+}
+
+pub struct Output<B: Backend> {
+    /// Frames for neighbours.
+    pub uplink: Uplink,
+    /// Work for other threads, the most urgent first.
+    pub tasks: VecDeque<Task<B>>,
+    /// Work for the disk.
+    pub events: VecDeque<Event>,
+    /// What neighbours were seen to do, for their scores.
+    pub observations: VecDeque<(PeerId, Observation)>,
+    pub reports: VecDeque<Report>,
+    pub timers: Timers,
+    pub counters: Counters,
+}
+
+impl<B: Backend> Output<B> {
+    pub fn new(uplink: Uplink) -> Self {
+        Output {
+            uplink,
+            tasks: VecDeque::new(),
+            events: VecDeque::new(),
+            observations: VecDeque::new(),
+            reports: VecDeque::new(),
+            timers: Timers::default(),
+            counters: Counters::default(),
+        }
+    }
+
+    /// Tells the host of a second header for a height, if that is for another block. Neighbours are told
+    /// too, since most nodes have only neighbours that heard the same header first.
+    pub fn report_conflict(
+        &mut self,
+        first: &SignedHeader,
+        second: &SignedHeader,
+        neighbours: &Neighbours,
+    ) {
+        let height = first.height();
+        if let Ok(Equivocation { producer, .. }) = Equivocation::claimed_by(first, second) {
+            let [first, second] =
+                [first, second].map(|bytes| Bytes::copy_from_slice(bytes.as_bytes()));
+            self.events.push_back(Event::Evidence { producer, height, first, second });
+        }
+        if first.hash() != second.hash() {
+            self.events
+                .push_back(Event::Disputed { height, hashes: [first.hash(), second.hash()] });
+            for header in [first, second].map(SignedHeader::as_bytes) {
+                let frame = Frame::Header { age: None, header };
+                neighbours
+                    .iter()
+                    .for_each(|(_, neighbour)| self.uplink.queue_control(neighbour.id, &frame));
+            }
+        }
+    }
+
+    pub fn observe(&mut self, peer: PeerId, observation: Observation) {
+        self.observations.push_back((peer, observation));
+    }
+
+    /// Makes the review of requests due now, because a block needs more than it did.
+    pub fn review_at_once(&mut self, now: Time) {
+        self.timers.advance(Timer::Review, now);
+    }
+}

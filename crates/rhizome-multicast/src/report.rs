@@ -1,0 +1,259 @@
+//! What a mesh tells its operator.
+
+use std::net::SocketAddr;
+
+use rhizome_overlay::{PublicKey, Standing};
+use rhizome_wire::names::{BlockHash, Height};
+use serde::{Deserialize, Serialize};
+
+/// Why a node is not ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NotReady {
+    /// The node has no link up.
+    #[error("no neighbours yet")]
+    NoNeighbours,
+    /// The node does not know yet how far the mesh has got.
+    #[error("{answered} of the {needed} peers needed have said which heights they know")]
+    Syncing {
+        /// How many neighbours' heights the node has learnt.
+        answered: usize,
+        /// How many neighbours the node waits for.
+        needed: usize,
+    },
+    /// Most neighbours hold blocks beyond the node's horizon, and neither its host nor enough keepers have said
+    /// that the chain is there.
+    #[error("its neighbours are far ahead, and it is waiting to learn the position")]
+    NoPosition,
+    /// The node keeps no more blocks until its host gives a higher position.
+    #[error("it has no room for more blocks until it is given a higher position")]
+    HostBehind,
+    /// Too few other members have shown just now that they hold no block which the node lacks. It may be cut
+    /// off from them, or have been frozen.
+    #[error("{agreed} of the {needed} peers needed have just shown that it lacks no block")]
+    OutOfTouch {
+        /// How many have.
+        agreed: usize,
+        /// How many the node waits for.
+        needed: usize,
+    },
+    /// The node knows of no witnesses. A new network has them once over two thirds of their stake run, with one roster.
+    #[error(
+        "it knows of no epoch yet; over two thirds of the stake must run as nodes, with one roster"
+    )]
+    NoEpoch,
+    /// Only of one height: most members have pruned it, so nobody can say whether it had a block.
+    #[error("most members no longer keep that height")]
+    Pruned,
+    /// Only of one height: members have a block there, which may not be the one that this node has no use for.
+    #[error(
+        "other members have a block at that height, which may be another one; ask for it by its hash"
+    )]
+    Rival,
+    /// Only of one height: members have had a block there, and none of them offers it.
+    #[error(
+        "other members have had a block at that height and offer none: the roster disowns it, or it is cancelled or damaged; unless it comes, the height will be a gap"
+    )]
+    Disowned,
+    /// Only of one height: pieces of a block still come, and may never add up to it.
+    #[error("parts of a block are arriving, but no neighbour has all of it")]
+    Parts,
+    /// The node is fetching blocks that it missed.
+    #[error("catching up on {missing} blocks")]
+    CatchingUp {
+        /// How many.
+        missing: usize,
+    },
+}
+
+/// Why a block was not published.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PublishError {
+    /// The roster gives this height to someone else.
+    #[error("this height is not this node's to produce")]
+    NotProducer,
+    /// The block has no bytes.
+    #[error("the block is empty")]
+    Empty,
+    /// The block is larger than the roster allows.
+    #[error("the block is larger than the network allows")]
+    TooLarge,
+    /// The block's note is longer than [`Header::MAX_NOTE`](crate::Header::MAX_NOTE).
+    #[error("the note is too long")]
+    LongNote,
+    /// The height is 0, is closed, or is below one that is being signed.
+    #[error("this height is not open")]
+    BadHeight,
+    /// Too many of this node's blocks are still on their way.
+    #[error("too many blocks are in flight")]
+    Busy,
+    /// A header for this height exists.
+    #[error("a block has been signed for this height")]
+    Taken {
+        /// The hash of that block.
+        hash: BlockHash,
+    },
+    /// A block for this height is being signed and saved.
+    #[error("a block for this height is being signed")]
+    InProgress,
+}
+
+/// The node at a glance.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Status {
+    /// How many neighbours the node has.
+    pub neighbours: usize,
+    /// The highest height that the node has a signed header for.
+    pub newest_known: Option<Height>,
+    /// The position that the node goes by: its host's, or the keepers' if that is higher.
+    pub position: Option<Height>,
+    /// Blocks at heights that nobody has named as a position fill the places for such blocks.
+    pub is_crowded: bool,
+    /// Blocks that the node knows of and does not hold.
+    pub missing: usize,
+    /// Blocks in memory, arriving or being served.
+    pub in_memory: usize,
+    /// The rate at which the node sends.
+    pub uplink_mbit: f32,
+    /// The most that the node lets arrive, if its downlink or its CPU has shown a limit or it has a
+    /// ceiling.
+    pub downlink_mbit: Option<f32>,
+}
+
+/// The witnesses in office, as one node sees them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct EpochStatus {
+    /// The epoch's number.
+    pub number: u64,
+    /// The epoch's digest, in hex.
+    pub hash: String,
+    /// The value of the roster's line `genesis` that names this epoch's founding.
+    pub genesis: String,
+    /// How many witnesses the epoch has.
+    pub witnesses: usize,
+    /// How many of them answer, and are in office.
+    pub witnesses_up: usize,
+    /// How many make a quorum, if the heaviest of those that are up come first.
+    pub witnesses_needed: usize,
+    /// The weight of all witnesses: their stake, or their seats if they are drawn.
+    pub weight: u128,
+    /// The weight of those that are up.
+    pub weight_up: u128,
+    /// The least weight that confirms a block.
+    pub weight_needed: u128,
+    /// The witnesses that are not up.
+    pub absent: Vec<PublicKey>,
+    /// Whether this node is one of the witnesses.
+    pub is_witness: bool,
+    /// Whether it has taken office.
+    pub is_in_office: bool,
+    /// Whether this node's roster wishes for other witnesses.
+    pub is_changing: bool,
+    /// The old and new witnesses that are not known to wish for the same. Only one of those asks them all.
+    pub change_waits_for: Vec<PublicKey>,
+}
+
+pub fn in_mbit(bits_per_s: u64) -> f32 {
+    (bits_per_s / 100_000) as f32 / 10.0
+}
+
+/// One neighbour.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerStatus {
+    /// The neighbour's Ed25519 key, in hex.
+    pub key: String,
+    /// The neighbour's standing in the roster.
+    pub standing: Standing,
+    /// Whether this node's settings pin the neighbour.
+    pub pinned: bool,
+    /// The address that packets are sent to, which need not be in the roster.
+    pub address: SocketAddr,
+    /// The version of the protocol that the link speaks.
+    pub protocol: u8,
+    /// The largest IP packet that is thought to get there.
+    pub mtu: usize,
+    /// Packets that the neighbour had to send in fragments.
+    pub fragmented_in: u64,
+    /// Packets that were sent to the neighbour in fragments.
+    pub fragmented_out: u64,
+    /// The smoothed round trip.
+    pub rtt_ms: f32,
+    /// The share of the neighbour's packets that are lost.
+    pub loss_in: f32,
+    /// The share of this node's packets to it that are lost.
+    pub loss_out: f32,
+    /// The part of `loss_in` that is there while the node is idle. The rest is congestion.
+    pub random_loss_in: f32,
+    /// The part of `loss_out` that is there while the node is idle.
+    pub random_loss_out: f32,
+    /// The most that arrives from the neighbour, if the path has shown a limit of its own.
+    pub path_mbit: Option<f32>,
+    /// The most that the neighbour lets this node send, if it has set a limit.
+    pub granted_mbit: Option<f32>,
+    /// Bytes received from the neighbour.
+    pub bytes_in: u64,
+    /// Bytes sent to the neighbour.
+    pub bytes_out: u64,
+    /// From 1, for a neighbour that has not been late, down to 0, at which the neighbour is replaced.
+    pub trust: f32,
+    /// In how many stripes the neighbour is this node's parent.
+    pub stripes_in: usize,
+    /// In how many stripes the neighbour is this node's child.
+    pub stripes_out: usize,
+}
+
+/// Totals since the start. Bytes are those of frames, without link and IP headers.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Counters {
+    /// Bytes of pieces that raised a rank.
+    pub innovative_bytes: u64,
+    /// Bytes of pieces that raised no rank.
+    pub surplus_bytes: u64,
+    /// Bytes of manifests received.
+    pub manifest_bytes: u64,
+    /// Bytes of all other frames received.
+    pub control_bytes: u64,
+    /// Pieces sent of this node's own blocks.
+    pub pieces_produced: u64,
+    /// Pieces sent of others' blocks.
+    pub pieces_relayed: u64,
+    /// Relayed pieces that were recoded from two or more rows below full rank.
+    pub pieces_mixed_before_decode: u64,
+    /// Batches of pieces verified.
+    pub checks: u64,
+    /// Pieces that failed verification.
+    pub bad_pieces: u64,
+    /// Pieces dropped unexamined: for no open block, of another manifest, or beyond a bound.
+    pub dropped_pieces: u64,
+    /// Frames that did not parse.
+    pub malformed_frames: u64,
+    /// Headers, manifests and queries with a false signature.
+    pub forgeries: u64,
+    /// Headers that this node's roster or schedule does not allow.
+    pub foreign_headers: u64,
+    /// Generations and blocks that did not decode to what their producer signed.
+    pub producer_faults: u64,
+    /// Generations taken from a sender that was late.
+    pub stalls: u64,
+    /// Requests that were left standing beside a new one, with time running short.
+    pub hedges: u64,
+    /// Generations finished by a nearer neighbour than their sender.
+    pub nearby_top_ups: u64,
+    /// Changes of a stripe's parent.
+    pub route_changes: u64,
+    /// Times that congestion cut the rate of the uplink, the downlink or a path.
+    pub rate_cuts: u64,
+    /// Bytes of padding sent to measure the uplink.
+    pub padding_bytes: u64,
+    /// Runs of heights that the watermark has passed undelivered, and that may have had blocks.
+    pub misses: u64,
+    /// Missed blocks fetched.
+    pub caught_up_blocks: u64,
+    /// Blocks that it fetched only to pass them on to a node that had asked by hash.
+    pub blocks_relayed_by_hash: u64,
+    /// Source generations restored from parity, rather than waited for.
+    pub restored_generations: u64,
+    /// Neighbours replaced for their conduct.
+    pub expelled: u64,
+    /// Peers cut off.
+    pub cut_offs: u64,
+}

@@ -1,0 +1,68 @@
+//! Timers, and conversions for the formulas that work in milliseconds.
+
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+/// For this long after it was published a block is *live*: it is pushed down the trees, and has the
+/// uplink before any older block.
+pub const LIVE_FOR: Duration = Duration::from_secs(4);
+
+/// Timers are this late on a host with cores to spare.
+pub(crate) const TIMER_SLACK: Duration = Duration::from_millis(2);
+
+/// The mesh's two periodic tasks. Feedback, verification and pacing have deadlines of their own.
+#[derive(Clone, Copy, Debug)]
+pub enum Timer {
+    /// Trees, scores, catch-up and old blocks are seen to. It always runs.
+    Upkeep,
+    /// Late generations are requested elsewhere. It runs only while a block is unfinished.
+    Review,
+}
+
+impl Timer {
+    pub const fn period(self) -> Duration {
+        match self {
+            Timer::Upkeep => Duration::from_millis(50),
+            Timer::Review => Duration::from_millis(5),
+        }
+    }
+}
+
+/// When each [`Timer`] next expires.
+pub struct Timers([Time; 2]);
+
+impl Default for Timers {
+    fn default() -> Self {
+        Timers([Time::MAX; 2])
+    }
+}
+
+impl Timers {
+    pub fn set(&mut self, timer: Timer, at: Time) {
+        self.0[timer as usize] = at;
+    }
+
+    /// Brings the timer forward to this time, unless it expires sooner.
+    pub fn advance(&mut self, timer: Timer, at: Time) {
+        self.0[timer as usize] = self.0[timer as usize].min(at);
+    }
+
+    pub fn has_expired(&self, timer: Timer, now: Time) -> bool {
+        self.0[timer as usize] <= now
+    }
+
+    pub fn next(&self) -> Time {
+        self.0[0].min(self.0[1])
+    }
+}
+
+/// Milliseconds as a duration; zero if negative.
+pub fn ms(ms: f32) -> Duration {
+    Duration::from_micros((ms * 1e3) as u64)
+}
+
+/// A duration in milliseconds.
+pub(crate) fn in_ms(duration: Duration) -> f32 {
+    duration.as_secs_f32() * 1e3
+}

@@ -1,0 +1,943 @@
+//! One block in memory, on its way in and out.
+//!
+//! | Part | Knows |
+//! |---|---|
+//! | [`assembly`] | what this node has of the block |
+//! | [`availability`] | what its peers have |
+//! | [`peer_set`] | which peers may take part |
+//! | [`download`] | whom each generation is requested from, and when to ask someone else |
+//! | [`upload`] | what each peer has been sent, and how much more it needs |
+//! | [`seeding`] | at the producer, how each generation got into the mesh |
+//! | [`spread`] | at the producer, how much of the block its neighbours have yet to take |
+//!
+//! Each part changes only itself, and reads `assembly` and `availability` through a [`View`].
+//! [`Transfer`] passes events between them. A transfer is one *attempt* at its block: if it fails,
+//! a new one starts from nothing. A [`Slot`] is a neighbour's index in the per-neighbour tables.
+
+mod assembly;
+mod availability;
+mod download;
+mod feedback;
+mod peer_set;
+mod seeding;
+mod spread;
+#[cfg(test)]
+mod tests;
+mod upload;
+mod view;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{Rng, RngExt};
+use rhizome_codec::GENERATION_PIECES;
+use rhizome_link::{PeerId, Time};
+use rhizome_overlay::MAX_NEIGHBOURS;
+use rhizome_trace as trace;
+use rhizome_wire::wire::{Feedback, Frame, PieceHead, RankReport, STRIPES};
+
+use self::assembly::{Arrival, Completion};
+pub use self::assembly::{Assembly, Stage};
+use self::availability::Availability;
+pub use self::download::Review;
+use self::download::{Download, Repeats};
+pub use self::feedback::{queue_feedback, ranks_at_rest};
+use self::peer_set::PeerSet;
+use self::seeding::Seeding;
+pub use self::spread::InFlight;
+use self::spread::Spread;
+pub use self::upload::Link;
+use self::upload::{Run, STANDSTILL, Upload};
+use self::view::{DEADLINE, View};
+use crate::backend::{Backend, Undecodable};
+use crate::event::Block;
+use crate::job::{Challenge, Opened, Restored, Task, Ticket};
+use crate::neighbourhood::Neighbourhood;
+use crate::output::Output;
+use crate::score::Observation;
+use crate::slot::{Slot, SlotSet};
+use crate::time::ms;
+use crate::uplink::{Outgoing, Queued, Uplink};
+
+/// The block is *ending* once a piece arrives of one of this many last source generations, or of
+/// parity. From then on, any delay in verifying delays the whole block.
+const LAST_GENERATIONS: usize = 20;
+/// How long a disk that refused a block is left alone.
+const STORE_RETRY: Duration = Duration::from_secs(1);
+
+pub struct Transfer<B: Backend> {
+    assembly: Assembly<B>,
+    availability: Availability,
+    peer_set: PeerSet,
+    download: Download,
+    upload: Upload,
+    seeding: Option<Seeding>,
+    spread: Option<Spread>,
+    /// An earlier transfer of the block has exchanged pieces.
+    is_resumed: bool,
+    /// Somebody has asked for the block by hash, and is waiting.
+    is_sought: bool,
+    is_ending: bool,
+    /// Pieces have come that name another manifest, which may be the one that most peers have.
+    has_refused_pieces: bool,
+    /// The peers have been scored for this block.
+    is_marked: bool,
+    /// When a peer last requested any of the block.
+    requested_at: Time,
+}
+
+impl<B: Backend> Transfer<B> {
+    pub fn new(assembly: Assembly<B>) -> Self {
+        let (geometry, now) = (assembly.geometry(), assembly.opened_at());
+        Transfer {
+            assembly,
+            availability: Availability::new(geometry),
+            peer_set: PeerSet::default(),
+            download: Download::new(geometry.generations()),
+            upload: Upload::new(geometry.generations()),
+            seeding: None,
+            spread: None,
+            is_resumed: false,
+            is_sought: false,
+            is_ending: false,
+            has_refused_pieces: false,
+            is_marked: false,
+            requested_at: now,
+        }
+    }
+
+    /// What this node has of the block.
+    pub fn block(&self) -> &Assembly<B> {
+        &self.assembly
+    }
+
+    /// Whether somebody is waiting for the block now, so that it goes before catch-up.
+    pub fn is_awaited(&self, now: Time) -> bool {
+        self.is_sought || self.assembly.is_live(now)
+    }
+
+    pub fn set_nearest(&mut self, is_nearest: bool) {
+        self.upload.set_nearest(is_nearest);
+    }
+
+    /// Pulls the block from the neighbours that a search has chosen.
+    pub fn seek(&mut self, now: Time, from: SlotSet, around: &Neighbourhood) {
+        self.is_sought = true;
+        self.assembly.record_sought();
+        from.iter().for_each(|slot| self.invite(now, slot, around));
+        self.share(now, SlotSet::default(), around);
+    }
+
+    /// Exchanges the block with these neighbours, which lack it too, as far as there is room for peers.
+    ///
+    /// They divide the generations in the order of their ids. Each takes its part from the holders, and the
+    /// rest from the others, as with BitTorrent's rarest first. A block that is sought cannot wait for
+    /// others, so there each member only begins at a generation of its own.
+    pub fn share(&mut self, now: Time, with: SlotSet, around: &Neighbourhood) {
+        let sources = self.assembly.sources();
+        if with.is_empty() || self.is_sought {
+            let first = around.me.0 as usize * sources / around.members;
+            self.download.set_part(first..first + sources);
+        } else {
+            let others = with.iter().filter_map(|slot| around.neighbours.get(slot));
+            let (rank, count) =
+                (others.filter(|other| other.id < around.me).count(), with.len() + 1);
+            self.download.set_part(rank * sources / count..(rank + 1) * sources / count);
+        }
+        for slot in with.iter() {
+            if !self.peers().contains(slot) && self.admit(now, slot, false, around) {
+                self.download.feedback().hurry(now, slot, Repeats::Once);
+            }
+        }
+    }
+
+    /// When the block last waited because other blocks filled its holder's window.
+    pub fn deferred_at(&self) -> Time {
+        self.download.deferred_at()
+    }
+
+    /// Records that a search has taken a neighbour's offer of the block.
+    pub fn record_offer(&mut self, slot: Slot) {
+        self.availability.record_offer(slot);
+    }
+
+    pub fn is_offered_by(&self, slot: Slot) -> bool {
+        self.availability.has_offered(slot)
+    }
+
+    /// The neighbours that take part.
+    pub fn peers(&self) -> SlotSet {
+        self.availability.peers()
+    }
+
+    /// Whether a neighbour has sent feedback on the block, and so knows its header.
+    pub fn has_answered(&self, slot: Slot) -> bool {
+        self.availability.has_answered(slot)
+    }
+
+    /// Whether a peer is waiting for a generation.
+    pub fn is_requested(&self, generation: usize) -> bool {
+        !self.availability.requested_by(generation).is_empty()
+    }
+
+    /// When the block last made progress, or a peer last requested any of it.
+    pub fn used_at(&self) -> Time {
+        self.assembly.progress_at().max(self.requested_at)
+    }
+
+    /// At the producer, where the neighbours stand with the block. Elsewhere nothing is in flight.
+    pub fn in_flight(&self, now: Time, around: &Neighbourhood) -> InFlight {
+        let view = self.view(now, around);
+        let spread = self.spread.as_ref().filter(|spread| !spread.has_had_its_turn(&view));
+        spread.map(|spread| spread.in_flight(&view)).unwrap_or_default()
+    }
+
+    /// Whether part of the block is here and a peer has the rest. Newer blocks go first on every line,
+    /// so a slow line can stall such a block for long, and a new attempt would only add to the queue.
+    pub fn waits_in_line(&self) -> bool {
+        self.assembly.complete() > 0
+            && !self.has_refused_pieces
+            && self.peers().iter().any(|slot| self.availability.has_enough(slot))
+    }
+
+    /// Whether the block has a holder, or parts of it still come. An attempt outlasts that, in case a holder returns.
+    pub fn is_arriving(&self, now: Time) -> bool {
+        self.has_holder() || self.assembly.stalled_for(now) < STANDSTILL * 2
+    }
+
+    /// Whether this node or a peer has enough of the block. Otherwise the peers' parts may never add up to it.
+    pub fn has_holder(&self) -> bool {
+        let block = &self.assembly;
+        block.is_own()
+            || block.lacking() == 0
+            || self.peers().iter().any(|slot| self.availability.has_enough(slot))
+    }
+
+    /// The neighbour that each source generation is requested from, for those that have a request.
+    pub fn requests(&self) -> impl Iterator<Item = Slot> {
+        self.download.senders_of(self.assembly.sources())
+    }
+
+    /// Whether the block's last generations have begun to arrive.
+    pub fn is_ending(&self) -> bool {
+        self.is_ending
+    }
+
+    /// At the producer, whether each source generation has reached some neighbour.
+    pub fn has_got_out(&self) -> bool {
+        self.seeding.as_ref().is_some_and(Seeding::has_got_out)
+    }
+
+    /// At the producer, how many generations are to be sent, parity included. Elsewhere 0.
+    pub fn released(&self) -> usize {
+        self.seeding.as_ref().map_or(0, Seeding::released)
+    }
+
+    // ---- Starting, and the peers that take part ----
+
+    /// Marks the block as this node's own, of which `parity` parity generations are sent even if no
+    /// stripe fails. `is_first` says that the block has never been sent before.
+    pub fn begin_own(&mut self, parity: usize, is_first: bool) {
+        self.assembly.begin_own();
+        self.seeding = Some(Seeding::new(self.assembly.geometry(), parity, is_first));
+        self.spread = Some(Spread::default());
+    }
+
+    /// See [`Assembly::begin_withheld`].
+    pub fn begin_withheld(&mut self) {
+        self.assembly.begin_withheld();
+    }
+
+    /// Counts the peers of the block's earlier transfers towards the limit on peers.
+    pub fn resume(&mut self, former: Vec<PeerId>) {
+        self.is_resumed |= !former.is_empty();
+        self.peer_set.inherit(former);
+    }
+
+    /// Admits neighbours while there is room: parents first, then the oldest.
+    fn choose_peers(&mut self, now: Time, around: &Neighbourhood) {
+        self.peer_set.inherit(around.neighbours.draining(now));
+        let forest = around.trees.forest(self.assembly.root());
+        let mut neighbours: Vec<_> = around.neighbours.iter().collect();
+        neighbours.sort_by_key(|&(slot, neighbour)| {
+            let is_parent = forest.is_some_and(|forest| forest.subscriptions(slot).0 > 0);
+            (!is_parent, neighbour.joined_at)
+        });
+        for (slot, _) in neighbours {
+            self.admit(now, slot, false, around);
+        }
+    }
+
+    /// Names the member whose trees the block goes down, if that is not its producer.
+    pub fn set_root(&mut self, root: PeerId) {
+        self.assembly.set_root(root);
+    }
+
+    pub fn set_producer(&mut self, producer: PeerId) {
+        self.assembly.set_producer(producer);
+    }
+
+    /// Makes the block live, as published at `born`: floods its header, and applies the
+    /// subscriptions.
+    ///
+    /// A peer is sure to have a place for this node only if the block `is_new` and the link is older
+    /// than the block. Any other may have twelve peers already, and gets nothing until it asks.
+    pub fn go_live(&mut self, now: Time, born: Time, is_new: bool, around: &Neighbourhood) {
+        self.assembly.set_born(now, born);
+        self.availability.forget_answers();
+        let (block, view) = (&self.assembly, self.view(now, around));
+        let live = trace::Stage::Live {
+            producer: block.producer().0,
+            bytes: block.header().block_len() as u64,
+            generations: block.sources() as u32,
+            seeding_ms: view.seeding_time(block.sources()).as_millis() as u32,
+            age_ms: (now - born).as_millis() as u32,
+        };
+        around.trace.stage(now, block.id().height.0, live);
+        self.choose_peers(now, around);
+        let is_settled = |slot| around.neighbours.get(slot).is_some_and(|to| to.is_settled(born));
+        let expecting = self.peers().iter().filter(|&slot| is_new && is_settled(slot));
+        self.availability.set_expecting(expecting.collect());
+        self.download.feedback().hurry_all(now, Repeats::Twice);
+        if !self.assembly.is_own() {
+            self.download.subscribe(&View::new(now, &self.assembly, &self.availability, around));
+        } else if self.assembly.is_borrowing() {
+            (0..self.assembly.generations().len()).for_each(|index| self.climb(now, index, around));
+        }
+        // A subscriber that has fallen silent may have restarted and found a full set of other
+        // neighbours.
+        let is_heard = |slot| around.neighbours.get(slot).is_some_and(|to| !to.is_silent(now));
+        for slot in self.availability.expecting().iter().filter(|&slot| is_heard(slot)) {
+            for generation in 0..self.assembly.generations().len() {
+                let view = self.view(now, around);
+                if !view.peers.has_answered(slot)
+                    && view.advertised(slot, generation).is_subscription()
+                    && (!view.block.is_own()
+                        || view.block.is_borrowing()
+                        || view.is_first_hop(slot, generation))
+                {
+                    let report = RankReport::default().requesting(true);
+                    self.availability.record_report(slot, generation, report);
+                }
+            }
+        }
+    }
+
+    /// Fills the transfer with what the disk had.
+    pub fn load(&mut self, now: Time, manifests: Vec<Bytes>, bytes: &Bytes) {
+        self.assembly.load(now, manifests, bytes);
+    }
+
+    pub fn neighbour_joined(&mut self, now: Time, slot: Slot, around: &Neighbourhood) {
+        let block = &self.assembly;
+        let is_gathering = block.born().is_some() && block.stage() == Stage::Gathering;
+        if (block.is_live(now) || is_gathering) && self.admit(now, slot, false, around) {
+            let view = View::new(now, &self.assembly, &self.availability, around);
+            self.download.ask_newcomer(&view, slot);
+            self.download.feedback().hurry(now, slot, Repeats::Once);
+        }
+    }
+
+    /// Forgets a neighbour. One that has `failed` may be replaced at once.
+    pub fn neighbour_left(&mut self, slot: Slot, id: PeerId, failed: bool) {
+        self.record_requests(slot, id);
+        self.peer_set.leave(id, failed);
+        self.availability.leave(slot);
+        self.download.leave(slot);
+        self.upload.leave(slot);
+        if let Some(seeding) = &mut self.seeding {
+            seeding.leave(slot);
+        }
+        if let Some(spread) = &mut self.spread {
+            spread.leave(slot);
+        }
+    }
+
+    /// Answers a neighbour that repeats the header, which it does until it gets feedback. Returns
+    /// whether the neighbour takes part.
+    pub fn acknowledge_header(&mut self, now: Time, slot: Slot, around: &Neighbourhood) -> bool {
+        let is_admitted = self.admit(now, slot, false, around);
+        if is_admitted {
+            self.download.feedback().hurry(now, slot, Repeats::None);
+        }
+        is_admitted
+    }
+
+    /// Asks a neighbour that offers the block for its ranks, if it is not yet a peer and may become one.
+    pub fn invite(&mut self, now: Time, slot: Slot, around: &Neighbourhood) {
+        if !self.peers().contains(slot) && self.admit(now, slot, self.is_recovering(now), around) {
+            self.download.feedback().hurry(now, slot, Repeats::Once);
+        }
+    }
+
+    /// Makes a neighbour a peer, if the [`peer_set`] has room. Returns whether it is one now.
+    ///
+    /// This is the only way to become a peer, and only peers are asked for pieces, sent pieces or
+    /// have their pieces used. The limit is waived for an exchange `after_fault`, once the block is
+    /// no longer live: see [`Self::is_recovering`].
+    pub fn admit(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        after_fault: bool,
+        around: &Neighbourhood,
+    ) -> bool {
+        let Some(neighbour) = around.neighbours.get(slot) else { return false };
+        let is_waived = after_fault && !self.assembly.is_live(now);
+        if !self.peers().contains(slot) && (self.peer_set.admit(neighbour.id) || is_waived) {
+            self.availability.join(slot);
+            self.download.join(slot);
+        }
+        self.peers().contains(slot)
+    }
+
+    /// Ends the transfer. Returns the peers that count towards the limit in the block's next one.
+    pub fn take_peers(&mut self, around: &Neighbourhood) -> Vec<PeerId> {
+        for (slot, neighbour) in around.neighbours.iter() {
+            self.record_requests(slot, neighbour.id);
+        }
+        std::mem::take(&mut self.peer_set).into_exchanged()
+    }
+
+    // ---- Receiving ----
+
+    /// Records that a piece of a generation is arriving, whatever becomes of it.
+    pub fn record_arrival(&mut self, generation: usize) {
+        let block = &self.assembly;
+        self.is_ending |=
+            block.born().is_some() && generation + LAST_GENERATIONS >= block.sources();
+    }
+
+    pub fn record_refused_piece(&mut self) {
+        self.has_refused_pieces = true;
+    }
+
+    /// Counts an unverified piece. If it raises the rank, returns a ticket that names it until it
+    /// has been verified. Only peers' pieces are counted, although any neighbour is cut off for a
+    /// bad one.
+    pub fn count_piece(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        head: PieceHead,
+        piece: &B::Piece,
+        around: &Neighbourhood,
+    ) -> Option<Ticket> {
+        let (generation, sender) = (usize::from(head.generation), around.neighbours.get(slot)?);
+        if !self.admit(now, slot, false, around) {
+            return None;
+        }
+        self.peer_set.record_exchange(sender.id);
+        let arrival = Arrival { at: now, last_run: head.last_run };
+        let counted = self.assembly.count_piece(generation, B::coefficients(piece), arrival);
+        if let Some((_, change)) = counted {
+            if self.assembly.is_live(now) && self.download.accept_unasked(now, slot, generation) {
+                self.availability.record_climbed_from(slot, generation);
+                self.climb(now, generation, around);
+            }
+            let view = View::new(now, &self.assembly, &self.availability, around);
+            self.download.handle_piece(&view, slot, generation);
+            self.download.handle_change(&view, generation, change);
+        }
+        if head.last_run && !self.assembly.is_complete(generation) {
+            self.download.feedback().await_last_run(now, slot, generation, sender.run_settles_at());
+        }
+        counted.map(|(ticket, _)| ticket)
+    }
+
+    /// Keeps a verified piece. Returns whether it raised the rank.
+    pub fn add_piece(
+        &mut self,
+        now: Time,
+        generation: usize,
+        ticket: Option<Ticket>,
+        piece: B::Verified,
+        around: &Neighbourhood,
+    ) -> bool {
+        let change = self.assembly.add_piece(now, generation, ticket, piece);
+        change.map(|change| self.apply(now, generation, change, around)).is_some()
+    }
+
+    /// A generation's verified rank has risen. At full rank it is decoded, and below that it is
+    /// queued for the peers that request it.
+    pub fn rank_rose(
+        &mut self,
+        now: Time,
+        generation: usize,
+        around: &Neighbourhood,
+        out: &mut Output<B>,
+    ) {
+        let state = self.assembly.generation(generation);
+        let Some(rows) = state.decodable_rows() else {
+            return self.offer_to_all(now, generation, around, &mut out.uplink);
+        };
+        let (block, shape, rows) = (self.assembly.id(), state.shape(), rows.to_vec());
+        let task = Task::Decode { block, generation, shape, rows };
+        if self.is_requested(generation) {
+            out.tasks.push_front(task);
+        } else {
+            out.tasks.push_back(task);
+        }
+    }
+
+    pub fn take_back(
+        &mut self,
+        now: Time,
+        generation: usize,
+        ticket: Ticket,
+        around: &Neighbourhood,
+    ) {
+        let change = self.assembly.take_back(now, generation, ticket);
+        self.apply(now, generation, change, around);
+    }
+
+    pub fn count_manifest(
+        &mut self,
+        now: Time,
+        generation: usize,
+        bytes: Bytes,
+        around: &Neighbourhood,
+    ) {
+        let change = self.assembly.count_manifest(now, generation, bytes);
+        self.apply(now, generation, change, around);
+    }
+
+    pub fn reject_manifest(
+        &mut self,
+        now: Time,
+        generation: usize,
+        bytes: &[u8],
+        around: &Neighbourhood,
+    ) {
+        let change = self.assembly.reject_manifest(now, generation, bytes);
+        self.apply(now, generation, change, around);
+    }
+
+    /// Takes in a manifest whose signature holds, and passes it on if it is the first.
+    pub fn add_manifest(
+        &mut self,
+        now: Time,
+        generation: usize,
+        opened: Opened<B>,
+        around: &Neighbourhood,
+        uplink: &mut Uplink,
+    ) {
+        let is_first = self.assembly.generation(generation).manifest().is_none();
+        let change = self.assembly.add_manifest(now, generation, opened);
+        self.apply(now, generation, change, around);
+        // The producer's own manifests are queued later, when their chunks are added.
+        if is_first && !self.assembly.is_own() {
+            self.offer_to_all(now, generation, around, uplink);
+        }
+    }
+
+    /// Takes in a generation's decoded bytes, and passes them on to peers. Returns whether they are new.
+    pub fn add_chunk(
+        &mut self,
+        now: Time,
+        generation: usize,
+        bytes: Bytes,
+        around: &Neighbourhood,
+        uplink: &mut Uplink,
+    ) -> bool {
+        let Some(change) = self.assembly.add_chunk(now, generation, bytes) else { return false };
+        self.apply(now, generation, change, around);
+        if self.assembly.stage() != Stage::Saving {
+            self.offer_to_all(now, generation, around, uplink);
+        }
+        true
+    }
+
+    pub fn handle_undecodable(
+        &mut self,
+        now: Time,
+        generation: usize,
+        why: &Undecodable,
+        around: &Neighbourhood,
+    ) {
+        let change = self.assembly.handle_undecodable(now, generation, why);
+        self.download.handle_undecodable(generation);
+        self.apply(now, generation, change, around);
+    }
+
+    /// See [`Assembly::poll_finish`].
+    pub fn poll_finish(
+        &mut self,
+        challenge: impl FnOnce(&Bytes) -> Challenge<B>,
+    ) -> Option<Task<B>> {
+        self.assembly.poll_finish(challenge)
+    }
+
+    /// See [`Assembly::check_restored`]. Whether the parity was good or false, this node's reports
+    /// change, so all peers are sent feedback.
+    pub fn check_restored(
+        &mut self,
+        now: Time,
+        found: Option<Vec<Restored<B>>>,
+    ) -> Option<Vec<Restored<B>>> {
+        let found = self.assembly.check_restored(found);
+        let repeats = if found.is_some() { Repeats::None } else { Repeats::Once };
+        self.download.feedback().hurry_all(now, repeats);
+        found
+    }
+
+    pub fn begin_storing(&mut self) -> Block {
+        self.assembly.begin_storing()
+    }
+
+    pub fn end_storing(&mut self, now: Time, stored: bool) {
+        self.assembly.end_storing(stored, now + STORE_RETRY);
+    }
+
+    /// See [`Assembly::starved_for`].
+    pub fn record_stall(&mut self, stall: Duration) {
+        self.assembly.record_stall(stall);
+    }
+
+    /// Requests elsewhere what is late.
+    pub fn review_requests(&mut self, now: Time, around: &Neighbourhood, review: &mut Review<'_>) {
+        let view = View::new(now, &self.assembly, &self.availability, around);
+        self.download.review(&view, review);
+    }
+
+    pub fn withdraw_requests(&mut self, now: Time) {
+        self.download.withdraw(now);
+    }
+
+    /// What each peer's score should learn from a block that was live. It is returned only once, when
+    /// the block has been known here for as long as its [`DEADLINE`].
+    pub fn poll_conduct(
+        &mut self,
+        now: Time,
+        around: &Neighbourhood,
+    ) -> Option<Vec<(PeerId, Observation)>> {
+        // Over a block that its producer has spoilt, honest peers ask twice and give up.
+        let born =
+            self.assembly.born().filter(|_| !self.is_marked && !self.assembly.is_spoilt())?;
+        // Peers have had only as long as this node has known of the block, however old it is said to be.
+        if now - born.max(self.assembly.opened_at()) < DEADLINE {
+            return None;
+        }
+        self.is_marked = true;
+        let view = self.view(now, around);
+        let as_first_hop = self.seeding.as_ref().map(|seeding| seeding.conduct(&view));
+        // In a small mesh, or of a block with few generations, anyone may have to take most from one peer.
+        // So may a pinned peer, which may have no other.
+        let has_choice =
+            self.peers().len() * 3 >= MAX_NEIGHBOURS * 2 && view.block.sources() >= STRIPES;
+        let (lags, mut observations) = (self.download.understatements(), Vec::new());
+        for (slot, neighbour) in view.peer_links() {
+            let conduct = match as_first_hop.as_ref().and_then(|conduct| conduct.get(slot)) {
+                // A silent neighbour has most likely crashed, and its link will time out.
+                _ if neighbour.is_silent(now) => Observation::Late(1.0),
+                _ if !view.peers.has_answered(slot) && now - neighbour.joined_at > DEADLINE * 2 => {
+                    Observation::Deaf
+                }
+                _ if has_choice
+                    && !neighbour.role.is_pinned()
+                    && self.upload.is_greedy(&view, slot, neighbour.link.loss_out) =>
+                {
+                    Observation::Greedy
+                }
+                Some(&conduct) => conduct,
+                None => self.download.conduct(&view, slot),
+            };
+            observations.push((neighbour.id, conduct));
+            observations.extend(lags.get(slot).map(|&ms| (neighbour.id, Observation::Lag(ms))));
+        }
+        Some(observations)
+    }
+
+    // ---- Feedback ----
+
+    /// Takes in a peer's feedback from the packet with this `number`, and queues what it requests.
+    /// Returns `None` if the feedback is ignored, because it is stale or its sender is not admitted.
+    /// Otherwise returns whether the peer requests pieces that are here but not yet verified.
+    pub fn handle_feedback(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        number: u64,
+        feedback: &Feedback,
+        around: &Neighbourhood,
+        uplink: &mut Uplink,
+    ) -> Option<bool> {
+        // A node that lacks the block itself cannot help the sender to recover.
+        let after_fault = feedback.is_recovering && self.assembly.lacking() == 0;
+        if !self.admit(now, slot, after_fault, around) {
+            return None;
+        }
+        if !self.has_answered(slot) {
+            let view = View::new(now, &self.assembly, &self.availability, around);
+            self.upload.handle_first_feedback(&view, slot);
+        }
+        if !self.availability.begin_feedback(slot, number) {
+            return None;
+        }
+        if feedback.is_cancellation() {
+            self.availability.stop_pushing(slot);
+            for generation in 0..self.assembly.generations().len() {
+                self.handle_report(now, slot, generation, RankReport::default(), around);
+            }
+        }
+        self.upload.acknowledge(slot, feedback.through, feedback.generations());
+        if let Some(neighbour) = around.neighbours.get(slot) {
+            let view = View::new(now, &self.assembly, &self.availability, around);
+            self.upload.expire_flights(&view, slot, neighbour);
+        }
+        let mut awaits_verification = false;
+        for (generation, &report) in feedback.generations().zip(&feedback.reports) {
+            let report = self.interpret(now, slot, generation, report, around);
+            if self.availability.report(slot, generation) != report {
+                self.handle_report(now, slot, generation, report, around);
+                let state = self.assembly.generation(generation);
+                awaits_verification |=
+                    report.is_requested() && state.rank() > state.verified_rank();
+            }
+            if report.is_requested() {
+                self.requested_at = now;
+                self.upload.handle_request(slot, generation, || uplink.allow_ration(now, slot));
+                self.offer(now, generation, slot, around, uplink);
+            }
+        }
+        if let Some(spread) = &mut self.spread {
+            spread.record(&View::new(now, &self.assembly, &self.availability, around), slot);
+        }
+        // A node sends feedback of its own accord until it has enough, and then only in answer.
+        if !self.availability.has_enough(slot) && self.assembly.lacking() == 0 {
+            self.download.feedback().answer(now, slot, ms(around.tuning.feedback_ms));
+        }
+        Some(awaits_verification)
+    }
+
+    /// When feedback is next due.
+    pub fn poll_timeout(&self) -> Time {
+        if self.assembly.stage() == Stage::Saving {
+            Time::MAX
+        } else {
+            self.download.poll_timeout()
+        }
+    }
+
+    /// Queues the feedback that is due, with the header for any peer that has not acknowledged it.
+    /// `backlog` is how long this node's uplink needs for what is already queued.
+    pub fn queue_feedback(
+        &mut self,
+        now: Time,
+        backlog: Duration,
+        around: &Neighbourhood,
+        uplink: &mut Uplink,
+        rng: &mut impl Rng,
+    ) {
+        if self.assembly.stage() == Stage::Saving {
+            return;
+        }
+        for slot in self.download.feedback().poll_due(now).iter() {
+            let Some(neighbour) = around.neighbours.get(slot) else { continue };
+            let (view, block) = (self.view(now, around), &self.assembly);
+            let mut reports = feedback::ranks(block);
+            let first = if block.lacking() > 0 { 0 } else { block.sources() };
+            for (generation, report) in reports.iter_mut().enumerate().skip(first) {
+                if !report.is_complete(GENERATION_PIECES)
+                    && self.download.is_requested_from(slot, generation)
+                    && view.wants(generation)
+                {
+                    *report = report.requesting(true);
+                }
+            }
+            let needs_header = !view.peers.has_answered(slot) && view.is_live();
+            if needs_header {
+                let (age, header) = (block.announced_age(now), block.header().as_bytes());
+                uplink.queue_control(neighbour.id, &Frame::Header { age, header });
+            }
+            let (header, is_recovering) = (block.header(), self.is_recovering(now));
+            queue_feedback(now, uplink, neighbour, header, backlog, is_recovering, &reports);
+
+            // At a fixed period, every request could meet the same periodic outage.
+            let period = view.feedback_period().mul_f32(rng.random_range(0.75..1.25));
+            let goes_on = block.lacking() > 0 || needs_header;
+            self.download.feedback().record_sent(now, slot, goes_on.then_some(period));
+        }
+    }
+
+    // ---- Sending ----
+
+    /// This node's own uplink has been dropping what it sent, so no peer is to blame for asking again.
+    pub fn forgive_waste(&mut self) {
+        self.upload.forgive_waste();
+    }
+
+    /// Queues every generation for every peer that could use more of it.
+    pub fn offer_everything(&mut self, now: Time, around: &Neighbourhood, uplink: &mut Uplink) {
+        for generation in 0..self.assembly.generations().len() {
+            self.offer_to_all(now, generation, around, uplink);
+        }
+    }
+
+    /// At the producer, queues the block afresh with priorities that reflect which generations have
+    /// spread. Returns whether more parity was released.
+    pub fn review_seeding(
+        &mut self,
+        now: Time,
+        around: &Neighbourhood,
+        uplink: &mut Uplink,
+    ) -> bool {
+        let view = View::new(now, &self.assembly, &self.availability, around);
+        let Some(seeding) = self.seeding.as_mut().filter(|_| view.is_live()) else { return false };
+        let released = seeding.review(&view);
+        for (generation, stand_in) in seeding.stand_ins(&view) {
+            self.availability.record_climbs_to(stand_in, generation);
+        }
+        self.upload.withdraw(self.assembly.id(), uplink);
+        self.offer_everything(now, around, uplink);
+        released
+    }
+
+    /// If the block has stopped moving, sends peers what this node has of incomplete generations.
+    pub fn exchange_leftovers(&mut self, now: Time, around: &Neighbourhood, uplink: &mut Uplink) {
+        let view = View::new(now, &self.assembly, &self.availability, around);
+        self.upload.exchange_leftovers(&view, uplink);
+    }
+
+    /// Makes the next run (datagrams for one system call) of a generation that has come to the
+    /// front of the uplink's queue, and queues the rest of the burst again.
+    pub fn serve(
+        &mut self,
+        now: Time,
+        link: Link,
+        queued: Queued,
+        around: &Neighbourhood,
+        out: &mut Output<B>,
+        rng: &mut impl Rng,
+    ) -> Option<Outgoing> {
+        let (slot, generation) = (link.slot, queued.generation);
+        let to = around.neighbours.get(slot)?.id;
+        let view = View::new(now, &self.assembly, &self.availability, around);
+        let run = self.upload.poll_run(&view, link, queued, rng);
+        if let Some(Run { pieces: pieces @ 1.., recoded_early, .. }) = run {
+            if let Some(seeding) = &mut self.seeding
+                && !view.peers.sent_to(generation).contains(slot)
+            {
+                seeding.record_sent(now, slot, generation);
+                let (height, generation) = (view.block.id().height.0, generation as u16);
+                around.trace.record(now, trace::Event::Sent { height, generation, to: to.0 });
+            }
+            self.availability.record_sent(slot, generation);
+            self.peer_set.record_exchange(to);
+            out.counters.pieces_mixed_before_decode += recoded_early as u64;
+            if self.assembly.producer() == around.me {
+                out.counters.pieces_produced += pieces as u64;
+            } else {
+                out.counters.pieces_relayed += pieces as u64;
+            }
+        }
+        self.offer(now, generation, slot, around, &mut out.uplink);
+        run.map(|run| run.outgoing)
+    }
+
+    fn offer_to_all(
+        &mut self,
+        now: Time,
+        generation: usize,
+        around: &Neighbourhood,
+        uplink: &mut Uplink,
+    ) {
+        for slot in self.availability.requested_by(generation).iter() {
+            self.offer(now, generation, slot, around, uplink);
+        }
+    }
+
+    /// Queues a generation for one peer, if it could use more of it.
+    fn offer(
+        &mut self,
+        now: Time,
+        generation: usize,
+        slot: Slot,
+        around: &Neighbourhood,
+        uplink: &mut Uplink,
+    ) {
+        let view = View::new(now, &self.assembly, &self.availability, around);
+        self.upload.offer(&view, self.seeding.as_ref(), generation, slot, uplink);
+    }
+
+    // ---- Passing events between the parts ----
+
+    fn view<'a>(&'a self, now: Time, around: &'a Neighbourhood) -> View<'a, B> {
+        View::new(now, &self.assembly, &self.availability, around)
+    }
+
+    fn apply(&mut self, now: Time, generation: usize, change: Completion, around: &Neighbourhood) {
+        if change != Completion::Unchanged {
+            let view = View::new(now, &self.assembly, &self.availability, around);
+            self.download.handle_change(&view, generation, change);
+        }
+    }
+
+    /// What a peer's report means here. At the producer, a claim to a generation that has not been
+    /// sent proves nothing, since the peer may lie or anyone who knows the bytes may have coded them.
+    /// So the first hop is sent the generation all the same, and is judged by how it spreads.
+    fn interpret(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        generation: usize,
+        report: RankReport,
+        around: &Neighbourhood,
+    ) -> RankReport {
+        let is_premature = self.seeding.as_mut().is_some_and(|seeding| {
+            report.is_complete(self.assembly.generation(generation).shape().pieces)
+                && seeding.is_early_claim(slot, generation)
+        });
+        let report = if is_premature {
+            RankReport::default().requesting(self.view(now, around).is_first_hop(slot, generation))
+        } else {
+            report
+        };
+        self.availability.interpret(slot, generation, report)
+    }
+
+    fn handle_report(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        generation: usize,
+        report: RankReport,
+        around: &Neighbourhood,
+    ) {
+        let wanted = self.view(now, around).wants(generation);
+        self.availability.record_report(slot, generation, report);
+        let view = View::new(now, &self.assembly, &self.availability, around);
+        self.download.handle_report(&view, slot, generation, wanted);
+        if let Some(seeding) = &mut self.seeding
+            && view.peers.is_complete(slot, generation)
+        {
+            seeding.handle_complete(&view, generation);
+        }
+    }
+
+    /// Pushes a generation on towards the root, unasked.
+    fn climb(&mut self, now: Time, generation: usize, around: &Neighbourhood) {
+        let parent =
+            self.view(now, around).forest.and_then(|forest| forest.parent(generation % STRIPES));
+        if let Some(parent) = parent.filter(|&slot| self.availability.expecting().contains(slot)) {
+            self.availability.record_climbs_to(parent, generation);
+        }
+    }
+
+    /// Whether this node lacks the block because of a fault, and so may take it from any holder,
+    /// whatever the limit on peers at either end. The node was away while the block was live, or
+    /// wants the block by hash, or gets nothing more from the peers that it has.
+    fn is_recovering(&self, now: Time) -> bool {
+        let block = &self.assembly;
+        let was_away = block.born().is_none() && !self.is_resumed;
+        let is_stuck = block.stalled_for(now) > STANDSTILL * 2 && !self.waits_in_line();
+        block.lacking() > 0 && !block.is_own() && (was_away || self.is_sought || is_stuck)
+    }
+
+    /// Counts an open request as an exchange, since its pieces may be on their way.
+    fn record_requests(&mut self, slot: Slot, id: PeerId) {
+        if self.download.has_requests_with(slot) {
+            self.peer_set.record_exchange(id);
+        }
+    }
+}

@@ -1,0 +1,396 @@
+//! The producer's view of its own block: whom it gave each generation to, and what came of that.
+//!
+//! The producer's uplink sets the pace for everyone, so it sends each generation once, to the first
+//! hop of its stripe, and a second time only if the first copy went nowhere. This is BitTorrent's
+//! super-seeding (BEP 16). While a first hop is silent, another *stands in* for it: the generation is
+//! pushed to that one, and climbs from there as it would in borrowed trees.
+//!
+//! The producer receives no pieces, so it never has proof against anyone. But its neighbours report
+//! their ranks, and a generation that several of them have without being sent it has got into the
+//! mesh. A few lying neighbours cannot change the outcome of that test. Many could, by reporting
+//! every generation as complete, so a neighbour that claims a generation before it was sent is no
+//! witness for that generation.
+
+use std::collections::BTreeSet;
+
+use rhizome_codec::Geometry;
+use rhizome_link::Time;
+use rhizome_trace::Stage;
+use rhizome_wire::wire::STRIPES;
+
+use super::view::View;
+use crate::backend::Backend;
+use crate::neighbours::Neighbour;
+use crate::score::Observation;
+use crate::slot::{Slot, SlotSet, Slots, median};
+use crate::time::in_ms;
+
+/// A generation has spread once one in this many of the producer's neighbours has it from others.
+const WITNESS_SHARE: usize = 3;
+/// What relays may add to the links' delays before a second neighbour has a generation, in milliseconds.
+const RELAYING_MS: f32 = 80.0;
+/// Parity is not released until seeding is within this many generations of its end. By then a first
+/// hop that was only slow has caught up, and a release cannot be taken back.
+const RELEASE_LEAD: usize = 48;
+/// With fewer members than this, pulls reach everyone in a hop or two, and parity for a generation
+/// that has had a second copy would only be received as well.
+const DEEP_FROM: usize = 100;
+/// The score penalty, in milliseconds, at which a neighbour's [reliability](Seeding::reliability)
+/// is a half.
+const HALF_RELIABLE_MS: f32 = 60.0;
+/// A first hop is scored only if it was sent at least this many generations.
+const FEWEST_JUDGED: usize = 3;
+/// A first hop's generations may take this many milliseconds longer to spread than the best first
+/// hop's, before it is taken to withhold them.
+const GRACE_MS: f32 = 130.0;
+
+/// The offset in the producer's queue, in milliseconds behind first copies to first hops, of a
+/// generation that nobody has been sent and that another neighbour requests.
+const UNSENT_MS: f32 = 100.0;
+/// The offset of a generation that some neighbour has been sent already.
+const SECOND_COPY_MS: f32 = 200.0;
+/// Added to a second copy's offset for each reliable neighbour that holds the generation.
+const EACH_HOLDER_MS: f32 = 300.0;
+/// Added to a second copy's offset if the requester's reliability is 0, and in proportion above
+/// that.
+const UNRELIABLE_MS: f32 = 900.0;
+
+/// The first copy of one generation.
+#[derive(Clone, Copy, Debug)]
+struct FirstCopy {
+    /// The neighbour that the copy was sent to, or `None` once that neighbour has left.
+    to: Option<Slot>,
+    at: Time,
+    /// Some neighbour has the generation without having been sent it from here.
+    escaped: bool,
+    /// A second copy has been sent.
+    is_repeated: bool,
+    /// When one in [`WITNESS_SHARE`] of the neighbours had the generation in that way.
+    spread_at: Option<Time>,
+}
+
+impl FirstCopy {
+    /// Whether the generation is lost to the trees: the first copy had got nowhere when a second
+    /// copy was asked for. Others then have the generation too, but by pulls, which take a round
+    /// trip at every hop. In borrowed trees a second copy shows nothing, because the producer has
+    /// subscribers of its own.
+    fn is_written_off<B: Backend>(&self, view: &View<'_, B>) -> bool {
+        self.is_repeated && !self.escaped && view.members >= DEEP_FROM && !view.block.is_borrowing()
+    }
+}
+
+pub(super) struct Seeding {
+    first_copies: Vec<Option<FirstCopy>>,
+    /// The number of source generations. First hops are judged by these alone, because parity goes
+    /// no further than it is needed.
+    sources: usize,
+    /// How many generations should get into the mesh.
+    enough: usize,
+    /// How many generations are being sent so that `enough` get in. Later parity is held back.
+    released: usize,
+    /// The first hops whose generations mostly do not spread.
+    failing: SlotSet,
+    /// For each generation, the neighbours that said that they had it before it was sent.
+    claimed_early: Vec<SlotSet>,
+    /// The source generations that no neighbour has yet reported as complete.
+    unreceived: BTreeSet<usize>,
+    /// The block has never been out before, so all that there is of it came from here.
+    is_first: bool,
+}
+
+impl Seeding {
+    /// `parity` is how many parity generations are sent even if no stripe fails.
+    pub fn new(geometry: Geometry, parity: usize, is_first: bool) -> Seeding {
+        let enough = geometry.sources() + parity.min(geometry.parity_count());
+        Seeding {
+            first_copies: vec![None; geometry.generations()],
+            sources: geometry.sources(),
+            enough,
+            released: enough,
+            failing: SlotSet::default(),
+            claimed_early: vec![SlotSet::default(); geometry.generations()],
+            unreceived: (0..geometry.sources()).collect(),
+            is_first,
+        }
+    }
+
+    /// How many generations, from the first, are to be sent.
+    pub fn released(&self) -> usize {
+        self.released
+    }
+
+    /// Whether each source generation has reached some neighbour.
+    pub fn has_got_out(&self) -> bool {
+        self.unreceived.is_empty()
+    }
+
+    pub fn leave(&mut self, slot: Slot) {
+        self.failing.remove(slot);
+        self.claimed_early.iter_mut().for_each(|slots| slots.remove(slot));
+        for copy in self.first_copies.iter_mut().flatten() {
+            copy.to.take_if(|to| *to == slot);
+        }
+    }
+
+    /// A neighbour is being sent its first pieces of a generation.
+    pub fn record_sent(&mut self, now: Time, slot: Slot, generation: usize) {
+        match &mut self.first_copies[generation] {
+            Some(copy) => copy.is_repeated = true,
+            first => {
+                *first = Some(FirstCopy {
+                    to: Some(slot),
+                    at: now,
+                    escaped: false,
+                    is_repeated: false,
+                    spread_at: None,
+                });
+            }
+        }
+    }
+
+    /// A neighbour says that it has all of a generation. Returns whether that is too early to have
+    /// come from here: the generation has not been sent, and too few others have been to restore it.
+    pub fn is_early_claim(&mut self, slot: Slot, generation: usize) -> bool {
+        let is_early = self.is_first
+            && self.first_copies[generation].is_none()
+            && self.first_copies.iter().flatten().count() < self.sources;
+        if is_early {
+            self.claimed_early[generation].insert(slot);
+        }
+        is_early
+    }
+
+    /// One more neighbour says that it has all of a generation.
+    pub fn handle_complete<B: Backend>(&mut self, view: &View<'_, B>, generation: usize) {
+        self.unreceived.remove(&generation);
+        let Some(copy) = &mut self.first_copies[generation] else { return };
+        let (sent_to, early) = (view.peers.sent_to(generation), self.claimed_early[generation]);
+        let others = witnesses(view)
+            .map(|(slot, _)| slot)
+            .filter(|&slot| !sent_to.contains(slot) && !early.contains(slot));
+        let answered = others.clone().filter(|&slot| view.peers.has_answered(slot)).count();
+        let witnesses = others.filter(|&slot| view.peers.is_complete(slot, generation)).count();
+        copy.escaped |= witnesses > 0 && !copy.is_written_off(view);
+        if witnesses * WITNESS_SHARE >= answered {
+            copy.spread_at.get_or_insert(view.now);
+        }
+    }
+
+    /// Finds the first hops that are silent or whose generations mostly go nowhere, and releases parity for their stripes.
+    /// Returns whether there is more to send.
+    pub fn review<B: Backend>(&mut self, view: &View<'_, B>) -> bool {
+        let usual_rtt_ms = usual_rtt_ms(view);
+        for (slot, neighbour) in view.neighbours.iter() {
+            let limit = usual_rtt_ms + RELAYING_MS + in_ms(neighbour.link.rtt + view.slowdown());
+            let verdict = |copy: &FirstCopy| {
+                if copy.escaped {
+                    -1
+                } else {
+                    i32::from(copy.is_written_off(view) || in_ms(view.now - copy.at) > limit)
+                }
+            };
+            let stuck: i32 = self.first_copies_to(view, slot).map(verdict).sum();
+            // Only another neighbour can show that a generation has got on.
+            let is_stuck = stuck >= 2 && view.neighbours.len() > 1;
+            self.failing.set(slot, is_stuck || view.is_out(slot));
+        }
+        view.forest.is_some() && self.release_parity(view)
+    }
+
+    /// The source generations that a silent first hop has not passed on, each with a stand-in.
+    pub fn stand_ins<B: Backend>(&self, view: &View<'_, B>) -> Vec<(usize, Slot)> {
+        let first_hops = (0..STRIPES).filter_map(|stripe| view.first_hop(stripe));
+        let is_sound =
+            |&slot: &Slot| view.peers.expecting().contains(slot) && !self.failing.contains(slot);
+        let sound: Vec<_> = first_hops.filter(is_sound).collect();
+        let orphaned = (0..self.sources).filter(|&generation| {
+            is_orphaned(view, generation)
+                && self.first_copies[generation].is_none_or(|copy| !copy.escaped)
+        });
+        let stand_in =
+            |generation: usize| Some(sound[(generation % STRIPES).checked_rem(sound.len())?]);
+        orphaned.filter_map(|generation| Some((generation, stand_in(generation)?))).collect()
+    }
+
+    /// How far back in the producer's queue a neighbour's request goes, in milliseconds.
+    ///
+    /// Until every generation is out once, a second copy of any delays the whole mesh. After that,
+    /// what the fewest hold goes first, to whoever is likeliest to pass it on.
+    pub fn offset_ms<B: Backend>(&self, view: &View<'_, B>, generation: usize, slot: Slot) -> f32 {
+        let (reliability, sent_to) = (self.reliability(view, slot), view.peers.sent_to(generation));
+        let is_first_copy = match self.first_copies[generation] {
+            Some(copy) => copy.to == Some(slot),
+            None => view.is_first_hop(slot, generation),
+        };
+        let stands_in =
+            view.peers.climbs_to(generation) == Some(slot) && is_orphaned(view, generation);
+        if is_first_copy || stands_in {
+            return if self.failing.contains(slot) { SECOND_COPY_MS } else { 0.0 };
+        }
+        let for_peer = (1.0 - reliability) * UNRELIABLE_MS;
+        if sent_to.is_empty() {
+            return UNSENT_MS + for_peer / 4.0;
+        } else if sent_to.contains(slot) {
+            return SECOND_COPY_MS + for_peer;
+        }
+        let holders = (view.peers.peers().iter())
+            .filter(|&other| sent_to.contains(other) || view.peers.is_complete(other, generation));
+        let held: f32 = holders.map(|other| self.reliability(view, other)).sum();
+        SECOND_COPY_MS + for_peer + held * EACH_HOLDER_MS
+    }
+
+    /// Scores each neighbour as a first hop, by how much longer its generations took to spread than
+    /// the best first hop's.
+    pub fn conduct<B: Backend>(&self, view: &View<'_, B>) -> Slots<Observation> {
+        let took = view.neighbours.iter().filter_map(|(slot, neighbour)| {
+            Some((slot, self.mean_spread_ms(view, slot)? - in_ms(neighbour.one_way())))
+        });
+        let took: Slots<f32> = took.collect();
+        // When the whole mesh is slow, no first hop counts as failing.
+        let best = took.values().copied().fold(f32::MAX, f32::min);
+        let usual = best.max(usual_rtt_ms(view));
+        let conduct = |slot| match took.get(slot).map(|ms| ms - usual - GRACE_MS) {
+            Some(excess) if excess > 0.0 => Observation::Withheld(excess / GRACE_MS),
+            Some(_) => Observation::Served,
+            None => Observation::Untried,
+        };
+        view.peers.peers().iter().map(|slot| (slot, conduct(slot))).collect()
+    }
+
+    /// Releases parity to make up for generations that went, or will go, to failing first hops.
+    /// Parity in a working stripe reaches everyone unasked, whereas a second copy has to be pulled
+    /// at every hop. Returns whether any was released.
+    fn release_parity<B: Backend>(&mut self, view: &View<'_, B>) -> bool {
+        let near_end = &self.first_copies[self.enough.saturating_sub(RELEASE_LEAD)..];
+        if near_end.iter().all(Option::is_none) {
+            return false;
+        }
+        let is_failing = |slot| self.failing.contains(slot);
+        let gets_out = |&generation: &usize| {
+            let first_hop = view.first_hop(generation);
+            match self.first_copies[generation] {
+                Some(copy) if copy.is_written_off(view) => !copy.to.is_none_or(is_failing),
+                Some(copy) if copy.escaped || copy.spread_at.is_some() => true,
+                Some(copy) if copy.to != first_hop => false,
+                _ => !first_hop.is_none_or(is_failing),
+            }
+        };
+        let count = self.first_copies.len();
+        let needed =
+            (0..count).filter(gets_out).nth(self.enough - 1).map_or(count, |last| last + 1);
+        let is_more = needed > self.released;
+        if is_more {
+            view.trace.stage(view.now, view.block.id().height.0, Stage::Released(needed as u32));
+            self.released = needed;
+        }
+        is_more
+    }
+
+    /// The estimated chance that a neighbour passes on what it is sent. It is 0 for a first hop
+    /// whose generations of this block mostly do not spread (see [`Self::review`]), and otherwise
+    /// `HALF_RELIABLE_MS / (HALF_RELIABLE_MS + its score's penalty)`.
+    fn reliability<B: Backend>(&self, view: &View<'_, B>, slot: Slot) -> f32 {
+        let neighbour = view.neighbours.get(slot).filter(|_| !self.failing.contains(slot));
+        neighbour.map_or(0.0, |neighbour| {
+            HALF_RELIABLE_MS / (HALF_RELIABLE_MS + view.scores.penalty(neighbour.id))
+        })
+    }
+
+    /// The first copies of a first hop's own stripes. Any others have no tree to spread by.
+    fn first_copies_to<B: Backend>(
+        &self,
+        view: &View<'_, B>,
+        slot: Slot,
+    ) -> impl Iterator<Item = &FirstCopy> {
+        let own = (0..self.sources)
+            .filter(move |&generation| view.first_hop(generation).is_none_or(|hop| hop == slot));
+        let copies = own.filter_map(|generation| self.first_copies[generation].as_ref());
+        copies.filter(move |copy| copy.to == Some(slot))
+    }
+
+    /// How long a first hop's generations took to spread, if it had enough to be judged on.
+    fn mean_spread_ms<B: Backend>(&self, view: &View<'_, B>, slot: Slot) -> Option<f32> {
+        let took = |copy: &FirstCopy| in_ms(copy.spread_at.unwrap_or(view.now) - copy.at);
+        let count = self.first_copies_to(view, slot).count();
+        let sum: f32 = self.first_copies_to(view, slot).map(took).sum();
+        (count >= FEWEST_JUDGED).then(|| sum / count as f32)
+    }
+}
+
+/// Whether a generation's first hop has fallen silent.
+fn is_orphaned<B: Backend>(view: &View<'_, B>, generation: usize) -> bool {
+    view.first_hop(generation).is_some_and(|slot| view.is_out(slot))
+}
+
+/// The neighbours whose reports are believed: all that are not suspects.
+fn witnesses<'a, B: Backend>(
+    view: &'a View<'a, B>,
+) -> impl Iterator<Item = (Slot, &'a Neighbour)> + Clone {
+    view.neighbours.sources().filter(|(_, neighbour)| !view.scores.is_suspect(neighbour.id))
+}
+
+/// About how long a generation takes from its first hop to a witness, and the news back: the median
+/// round trip to the [`witnesses`], by way of the root. Sentries stand beside the producer, but reach
+/// each other through the mesh, so theirs is the tree delay.
+fn usual_rtt_ms<B: Backend>(view: &View<'_, B>) -> f32 {
+    let rtt_ms = |neighbour: &Neighbour| match view.forest {
+        Some(forest) if neighbour.role.is_pinned() => forest.tree_delay_ms(),
+        _ => in_ms(neighbour.link.rtt),
+    };
+    median(witnesses(view).map(|(_, neighbour)| rtt_ms(neighbour))).unwrap_or(0.0)
+        + 2.0 * in_ms(view.climb())
+}
+
+#[cfg(test)]
+mod tests {
+    use rhizome_link::PeerId;
+    use rhizome_wire::names::Height;
+    use rhizome_wire::wire::RankReport;
+
+    use super::*;
+    use crate::backend::Ristretto;
+    use crate::fixtures::{ME, PRODUCER, at, header, neighbourhood};
+    use crate::job::BlockId;
+    use crate::transfer::assembly::Assembly;
+    use crate::transfer::availability::Availability;
+
+    /// Whether the first hop of three generations is failing, once a third neighbour has them.
+    fn is_failing(has_second_copies: bool, members: usize, root: PeerId) -> bool {
+        let mut around = neighbourhood(PRODUCER, &[10, 10, 10]);
+        around.members = members;
+        let id = BlockId { height: Height(1), attempt: 1 };
+        let mut block = Assembly::<Ristretto>::new(at(0), id, header(1, 1 << 20), PRODUCER);
+        block.set_root(root);
+        let mut peers = Availability::new(block.geometry());
+        let mut seeding = Seeding::new(block.geometry(), 0, true);
+        for generation in 0..3 {
+            for slot in 0..=usize::from(has_second_copies) {
+                seeding.record_sent(at(0), slot, generation);
+                peers.record_sent(slot, generation);
+            }
+            peers.record_report(2, generation, RankReport::new(32, true, false));
+            seeding.handle_complete(&View::new(at(20), &block, &peers, &around), generation);
+        }
+        seeding.review(&View::new(at(20), &block, &peers, &around));
+        seeding.failing.contains(0)
+    }
+
+    #[test]
+    fn in_a_large_mesh_what_spreads_from_second_copies_does_not_excuse_a_first_hop() {
+        assert!(is_failing(true, 1000, PRODUCER));
+        assert!(!is_failing(false, 1000, PRODUCER) && !is_failing(true, 12, PRODUCER));
+        assert!(!is_failing(true, 1000, ME), "the trees are borrowed");
+    }
+
+    #[test]
+    fn a_borrowing_producer_can_look_for_stand_ins_with_fewer_generations_than_stripes() {
+        let around = neighbourhood(PRODUCER, &[10, 10, 10]);
+        let id = BlockId { height: Height(1), attempt: 1 };
+        let mut block = Assembly::<Ristretto>::new(at(0), id, header(1, 1 << 18), PRODUCER);
+        block.begin_own();
+        block.set_root(ME);
+        let peers = Availability::new(block.geometry());
+        let seeding = Seeding::new(block.geometry(), 0, true);
+        assert_eq!(seeding.stand_ins(&View::new(at(20), &block, &peers, &around)), []);
+    }
+}

@@ -1,0 +1,55 @@
+//! A run: the part of a burst that goes out in one system call, by UDP segmentation offload.
+
+use rhizome_codec::{Coefficients, Combination, payload_len};
+use rhizome_wire::wire::{Frame, PieceHead, piece_wire_bytes};
+
+use crate::backend::Backend;
+use crate::transfer::assembly::{Assembly, Generation};
+
+/// The most datagrams that Linux takes in one such call.
+const MAX_DATAGRAMS: usize = 64;
+/// The most bytes that the kernel takes in one call.
+const MAX_BYTES: usize = 65_000;
+/// The longest that one run may hold the uplink, in milliseconds.
+const MAX_MS: u64 = 6;
+/// How many bytes longer than usual a piece with wide coefficients may be.
+const WIDE_COEFFICIENTS: usize = 16;
+
+/// Splits a burst of `pieces` into even runs, and returns how many pieces the first has.
+pub(super) fn length(pieces: usize, width: usize, bits_per_s: u64) -> usize {
+    let room = MAX_BYTES.min((bits_per_s * MAX_MS / 8000) as usize);
+    let most = (room / (piece_wire_bytes(width) + WIDE_COEFFICIENTS)).clamp(1, MAX_DATAGRAMS);
+    pieces.div_ceil(pieces.div_ceil(most))
+}
+
+pub(super) fn manifest_frame<B: Backend>(
+    block: &Assembly<B>,
+    generation: usize,
+) -> Option<Vec<u8>> {
+    let manifest = block.generation(generation).manifest()?.bytes();
+    let (height, tag) = (block.id().height, block.header().tag());
+    Some(Frame::Manifest { height, tag, generation: generation as u16, manifest }.to_vec())
+}
+
+/// Writes the frames of a run. Every coefficient gets as many bits as the largest needs, because a
+/// run's datagrams must be of one size.
+pub(super) fn piece_frames<B: Backend>(
+    head: PieceHead,
+    state: &Generation<B>,
+    drawn: &[Combination],
+) -> Option<Vec<u8>> {
+    let bits = drawn.iter().map(|piece| piece.coefficients.bits()).max()?;
+    let shape = state.shape();
+    let payload_at = head.encoded_len() + Coefficients::encoded_len(shape.pieces, bits);
+    let frame_len = payload_at + payload_len(shape.width) - B::omitted_from_piece(shape);
+    let mut frames = Vec::with_capacity(drawn.len() * frame_len);
+    for (index, piece) in drawn.iter().enumerate() {
+        let left = (drawn.len() - 1 - index) as u8;
+        Frame::Piece(PieceHead { left, ..head }, &[]).write(&mut frames);
+        piece.coefficients.write(shape.pieces, bits, &mut frames);
+        frames.resize((index + 1) * frame_len, 0);
+    }
+    let payloads = frames.chunks_mut(frame_len).map(|frame| &mut frame[payload_at..]);
+    state.write_payloads(drawn, &mut payloads.collect::<Vec<_>>());
+    Some(frames)
+}

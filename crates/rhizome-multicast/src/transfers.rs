@@ -1,0 +1,114 @@
+//! The blocks that are in memory.
+//!
+//! Invariant: each attempt at a block has an id of its own, so a late result of an ended attempt finds nothing.
+
+use std::collections::BTreeMap;
+
+use rhizome_link::Time;
+use rhizome_wire::names::{BlockName, Height};
+use rhizome_wire::wire::Tag;
+
+use crate::backend::Backend;
+use crate::job::BlockId;
+use crate::neighbourhood::Neighbourhood;
+use crate::slot::PerSlot;
+use crate::transfer::{Assembly, InFlight, Transfer};
+
+/// Every attempt that is under way.
+pub struct Transfers<B: Backend> {
+    open: BTreeMap<BlockId, Box<Transfer<B>>>,
+    attempts: u32,
+}
+
+impl<B: Backend> Default for Transfers<B> {
+    fn default() -> Self {
+        Transfers { open: BTreeMap::new(), attempts: 0 }
+    }
+}
+
+impl<B: Backend> Transfers<B> {
+    /// The id for a new attempt.
+    pub fn next_id(&mut self, height: Height) -> BlockId {
+        self.attempts = self.attempts.wrapping_add(1);
+        BlockId { height, attempt: self.attempts }
+    }
+
+    pub fn insert(&mut self, transfer: Transfer<B>) {
+        self.open.insert(transfer.block().id(), Box::new(transfer));
+    }
+
+    pub fn remove(&mut self, id: BlockId) -> Option<Box<Transfer<B>>> {
+        self.open.remove(&id)
+    }
+
+    /// All transfers, lowest height first.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Transfer<B>> + Clone {
+        self.open.values().map(Box::as_ref)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Transfer<B>> {
+        self.open.values_mut().map(Box::as_mut)
+    }
+
+    pub fn blocks(&self) -> impl DoubleEndedIterator<Item = &Assembly<B>> + Clone {
+        self.iter().map(Transfer::block)
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    /// Finds an attempt, unless it is over.
+    pub fn find(&self, id: BlockId) -> Option<&Transfer<B>> {
+        self.open.get(&id).map(Box::as_ref)
+    }
+
+    pub fn find_mut(&mut self, id: BlockId) -> Option<&mut Transfer<B>> {
+        self.open.get_mut(&id).map(Box::as_mut)
+    }
+
+    /// The attempts at a height.
+    pub fn at(&self, height: Height) -> impl Iterator<Item = &Transfer<B>> + Clone {
+        let ids = BlockId { height, attempt: 0 }..=BlockId { height, attempt: u32::MAX };
+        self.open.range(ids).map(|(_, transfer)| transfer.as_ref())
+    }
+
+    /// The attempts at a block, which its producer may have signed under several headers.
+    pub fn named(&self, name: BlockName) -> impl Iterator<Item = &Transfer<B>> + Clone {
+        self.at(name.height).filter(move |transfer| transfer.block().header().hash() == name.hash)
+    }
+
+    /// The attempt that a frame with this tag is about.
+    pub fn tagged(&self, height: Height, tag: Tag) -> Option<BlockId> {
+        let mut blocks = self.at(height).map(Transfer::block);
+        blocks.find(|block| block.header().tag() == tag).map(Assembly::id)
+    }
+
+    /// Where the neighbours stand with each of this node's own blocks.
+    pub fn in_flight(&self, now: Time, around: &Neighbourhood) -> impl Iterator<Item = InFlight> {
+        self.iter().map(move |transfer| transfer.in_flight(now, around))
+    }
+
+    /// Each neighbour's weight in the downlink, by the source generations that are requested from it.
+    /// The live blocks nearest to the position weigh three times as much as all blocks together, so
+    /// that a crowd of early ones cannot take the downlink from them.
+    pub fn demand(&self, now: Time) -> PerSlot<usize> {
+        let unfinished = self.iter().filter(|transfer| transfer.block().lacking() > 0);
+        let distance =
+            |transfer: &Transfer<B>| transfer.is_awaited(now).then(|| transfer.block().distance());
+        let least = unfinished.clone().filter_map(distance).min();
+        let (mut all, mut nearest) = (PerSlot::<usize>::default(), PerSlot::<usize>::default());
+        for transfer in unfinished {
+            let is_nearest = usize::from(distance(transfer) == least);
+            for slot in transfer.requests() {
+                (all[slot], nearest[slot]) = (all[slot] + 1, nearest[slot] + is_nearest);
+            }
+        }
+        let [of_all, of_nearest] = [all, nearest].map(|counts| counts.iter().sum::<usize>().max(1));
+        std::array::from_fn(|slot| all[slot] * of_nearest + 3 * nearest[slot] * of_all)
+    }
+}

@@ -1,0 +1,485 @@
+//! The trees down which blocks are pushed, built before any block exists.
+//!
+//! Asking for data costs a round trip, and across an ocean that is most of the time there is. So a
+//! block's generations are divided into 32 stripes, and for each stripe a node subscribes
+//! to one neighbour, its parent. Each stripe then has a tree rooted at the producer, and together
+//! they form a [`Forest`] in which every node relays about as much as it receives. This is striped
+//! multi-tree multicast, as in SplitStream (Castro et al., SOSP 2003).
+//!
+//! Trees are only a head start: whatever they fail to bring is pulled, by
+//! [`transfer`](crate::transfer).
+//!
+//! [`Trees`] *tends* a forest for each of the next few producers. Once a producer's turn is over its
+//! forest lies *dormant*: it still carries the block, but costs no more adverts. A producer that has
+//! no forest *borrows* one: each stripe of its block climbs from parent to parent to that forest's
+//! root, and spreads from every node on the way, as in a core-based tree (Ballardie et al.,
+//! SIGCOMM 1993).
+//!
+//! Invariant: whatever headers arrive, there are never more than [`MAX_FORESTS`], and the expected
+//! producers have theirs.
+
+mod first_hops;
+mod forest;
+mod link_cost;
+mod parents;
+mod plausibility;
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::num::NonZeroU16;
+use std::time::Duration;
+
+use rand::Rng;
+use rhizome_link::{PeerId, Time};
+use rhizome_overlay::Roster;
+use rhizome_wire::header::{Header, Hub};
+use rhizome_wire::names::Height;
+use rhizome_wire::wire::{Advert, MAX_ADVERTS};
+
+use self::forest::Care;
+pub use self::forest::{Forest, USUAL_TREE_DELAY_MS};
+use self::link_cost::{LinkCost, stripe_time};
+pub use self::plausibility::LONGEST_WAY_MS;
+use crate::config::Config;
+use crate::neighbours::Neighbours;
+use crate::score::Scores;
+use crate::slot::{PerSlot, Slot, Slots};
+use crate::time::LIVE_FOR;
+
+/// The most forests, tended or dormant.
+const MAX_FORESTS: usize = 32;
+/// The most forests that are tended because of a block, and not because its producer is expected.
+const MAX_UNEXPECTED: usize = MAX_FORESTS / 4;
+/// A block of this many bytes is worth the adverts for its producer's forest for as long as it is
+/// live, in case more follow.
+const LARGE_BLOCK: usize = 3 << 20;
+/// A block arrives over about this many links at once. So a path with a rate limit is as good as a
+/// line of this many times its rate.
+const BUSY_LINKS: u64 = 6;
+/// How long a node goes without a route to any expected producer before it looks for other
+/// neighbours.
+const STARVED_AFTER: Duration = Duration::from_secs(2);
+
+/// The outcome of a [review](Trees::review).
+#[derive(Default)]
+pub struct Reviewed {
+    /// The adverts to send, a frame's worth at a time.
+    pub adverts: Vec<(PeerId, Vec<Advert>)>,
+    /// How many stripes changed their parent.
+    pub changes: usize,
+    /// A forest was started, and wants another review at once.
+    pub started: bool,
+}
+
+pub struct Trees {
+    me: PeerId,
+    /// Each producer's forest, and the time until which it is tended.
+    forests: BTreeMap<PeerId, (Forest, Time)>,
+    links: Slots<LinkCost>,
+    /// The producers that the host has named, if it names any.
+    named: Vec<PeerId>,
+    /// The height of the last live block, from which the next producers follow if there is no position.
+    current_height: Option<Height>,
+    /// The producers that were expected at the last review.
+    expected: Vec<PeerId>,
+    reviewed_at: Time,
+    /// The rate at which this node can relay.
+    bits_per_s: u64,
+    /// Since when no forest has had a route to its producer, although one is expected.
+    unfed_since: Option<Time>,
+}
+
+impl Trees {
+    pub fn new(me: PeerId) -> Trees {
+        Trees {
+            me,
+            forests: BTreeMap::new(),
+            links: Slots::default(),
+            named: Vec::new(),
+            current_height: None,
+            expected: Vec::new(),
+            reviewed_at: Time::ZERO,
+            bits_per_s: u64::MAX,
+            unfed_since: None,
+        }
+    }
+
+    pub fn forest(&self, producer: PeerId) -> Option<&Forest> {
+        self.forests.get(&producer).map(|(forest, _)| forest)
+    }
+
+    /// The forests that are being tended.
+    fn forests(&self) -> impl Iterator<Item = &Forest> {
+        let tended = self.forests.values().filter(|(_, until)| *until >= self.reviewed_at);
+        tended.map(|(forest, _)| forest)
+    }
+
+    /// Forgets all about a slot, because a neighbour has joined or left it.
+    pub fn reset(&mut self, slot: Slot) {
+        self.links.remove(slot);
+        self.forests.values_mut().for_each(|(forest, _)| forest.reset(slot));
+    }
+
+    /// Works out again what each link costs.
+    pub fn refresh_links(&mut self, neighbours: &Neighbours, scores: &Scores, hop_ms: f32) {
+        // A link without a cost carries no route to this node.
+        for (slot, neighbour) in neighbours.sources() {
+            let cost = LinkCost::new(self.links.get(slot), neighbour, scores, hop_ms);
+            self.links.insert(slot, cost);
+        }
+    }
+
+    /// Takes in an advert. Returns its producer, if some stripe of that producer's forest still has
+    /// no parent.
+    pub fn handle_advert(&mut self, slot: Slot, advert: Advert) -> Option<PeerId> {
+        let mut forests = self.forests.iter_mut();
+        let (&producer, (forest, _)) = forests.find(|(_, (forest, _))| forest.is_for(&advert))?;
+        if let Some(link) = self.links.get_mut(slot)
+            && (producer == self.me || !self.expected.contains(&self.me))
+        {
+            link.stripe_time = Some(advert.stripe_time);
+        }
+        forest.handle_advert(slot, advert);
+        forest.is_incomplete().then_some(producer)
+    }
+
+    /// The nearest expected producer, unless this node has a forest of its own for its next block.
+    pub fn choose_hub(&self, roster: &Roster) -> Option<Hub> {
+        let own = self.forests.get(&self.me);
+        if own.is_some_and(|(_, tended_until)| self.reviewed_at < *tended_until + LIVE_FOR) {
+            return None;
+        }
+        let climbs = |&hub: &PeerId| Some((self.forest(hub)?.usual_distance()?, hub));
+        let (climb_ms, hub) = self.expected.iter().filter_map(climbs).min()?;
+        Some(Hub { key: roster.member(hub).key, climb_ms: NonZeroU16::new(climb_ms)? })
+    }
+
+    /// Takes note of a live block that goes down the forest of `root`. While it lives, that forest
+    /// is tended if it is missing here, and its producer's if the block is large. Returns whether a
+    /// forest was started.
+    pub fn follow_block(
+        &mut self,
+        now: Time,
+        config: &Config,
+        header: &Header,
+        (producer, root): (PeerId, PeerId),
+    ) -> bool {
+        self.current_height = Some(header.height);
+        let missing = (!self.forests.contains_key(&root)).then_some(root);
+        let earned = (header.geometry.block_len() >= LARGE_BLOCK).then_some(producer);
+        let mut started = false;
+        for id in missing.into_iter().chain(earned) {
+            let others =
+                self.forests.iter().filter(|&(&other, &(_, until))| other != id && until > now);
+            if others.count() < MAX_UNEXPECTED {
+                started |= self.tend(now, now + LIVE_FOR, config, id);
+            }
+        }
+        started
+    }
+
+    /// Sets the producers that the host expects next. They replace the roster's schedule.
+    pub fn expect(&mut self, producers: impl Iterator<Item = PeerId>) {
+        self.named = producers.take(MAX_FORESTS / 2).collect();
+    }
+
+    /// Tends a producer's forest, or starts one in place of the stalest. Returns whether it was
+    /// started.
+    fn tend(&mut self, now: Time, until: Time, config: &Config, producer: PeerId) -> bool {
+        if let Some((_, tended_until)) = self.forests.get_mut(&producer) {
+            *tended_until = until.max(*tended_until);
+            return false;
+        }
+        if self.forests.len() == MAX_FORESTS {
+            let stalest = self.forests.iter().map(|(&id, &(_, until))| (until, id)).min();
+            self.forests.retain(|&id, _| Some(id) != stalest.map(|forest| forest.1));
+        }
+        if config.tuning.push {
+            let forest = Forest::new(now, &config.roster.member(producer).key, producer == self.me);
+            self.forests.insert(producer, (forest, until));
+        }
+        debug_assert!(self.forests.len() <= MAX_FORESTS);
+        config.tuning.push
+    }
+
+    /// Starts forests for the upcoming producers, and chooses parents again in each forest that is
+    /// due. Who is upcoming follows from the consensus `position`, or failing that from the last
+    /// live block's height, or else from the `newest` known height. `range` gives the one-way delay
+    /// straight to a producer.
+    pub fn review(
+        &mut self,
+        now: Time,
+        config: &Config,
+        neighbours: &Neighbours,
+        (position, newest): (Option<Height>, Height),
+        mut range: impl FnMut(PeerId) -> Option<Duration>,
+        rng: &mut impl Rng,
+    ) -> Reviewed {
+        let mut review = Reviewed::default();
+        let height = position.or(self.current_height).unwrap_or(newest);
+        let expected = if self.named.is_empty() {
+            config.roster.upcoming(height.0, config.tuning.warm_producers)
+        } else {
+            self.named.clone()
+        };
+        for &producer in &expected {
+            review.started |= self.tend(now, now, config, producer);
+        }
+        (self.expected, self.reviewed_at) = (expected, now);
+        // A producer uses its dormant forest for one lifetime of a block, which then needs another.
+        self.forests.retain(|_, (_, tended_until)| now < *tended_until + LIVE_FOR * 2);
+
+        let mut adverts = PerSlot::<Vec<Advert>>::default();
+        for (&producer, (forest, tended_until)) in &mut self.forests {
+            let care = match now.cmp(tended_until) {
+                Ordering::Greater => Care::Dormant,
+                Ordering::Equal if self.expected.first() != Some(&producer) => Care::Waiting,
+                _ => Care::Pressing,
+            };
+            if !forest.is_due(now, care) {
+                continue;
+            }
+            if producer != self.me
+                && let Some(one_way) = range(producer)
+            {
+                forest.set_direct_delay(one_way);
+            }
+            let changes = forest.review(now, &self.links, neighbours.slot_of(producer), rng);
+            if changes > 0 {
+                tracing::debug!(producer = producer.0, stripes = changes, "changed parents");
+            }
+            review.changes += changes;
+            for (slot, neighbour) in neighbours.iter() {
+                // A producer shares out its stripes by the advertised stripe time, so in the advert
+                // to the producer that time reflects any rate limit on the path between the two.
+                let path = neighbour.rates.path_limit.filter(|_| neighbour.id == producer);
+                let rate = path.map_or(u64::MAX, |rate| rate * BUSY_LINKS).min(self.bits_per_s);
+                adverts[slot].extend(forest.poll_advert(now, slot, stripe_time(rate)));
+            }
+        }
+        for (slot, neighbour) in neighbours.iter() {
+            let frames = adverts[slot].chunks(MAX_ADVERTS);
+            review.adverts.extend(frames.map(|frame| (neighbour.id, frame.to_vec())));
+        }
+        review
+    }
+
+    /// Sets the rate at which this node can relay. The lower it is, the more its adverts deter
+    /// children.
+    pub fn set_rate(&mut self, bits_per_s: u64) {
+        self.bits_per_s = bits_per_s;
+    }
+
+    /// In how many stripes a neighbour is this node's parent, and in how many its child.
+    pub fn subscriptions(&self, slot: Slot) -> (usize, usize) {
+        let counts = self.forests().map(|forest| forest.subscriptions(slot));
+        counts.fold((0, 0), |sum, count| (sum.0 + count.0, sum.1 + count.1))
+    }
+
+    /// Whether no neighbour has led to any expected producer for a while.
+    pub fn poll_starved(&mut self, now: Time) -> bool {
+        let is_fed = self.expected.is_empty() || self.forests().any(Forest::reaches_producer);
+        self.unfed_since = if is_fed { None } else { self.unfed_since.or(Some(now)) };
+        self.unfed_since.is_some_and(|since| now - since >= STARVED_AFTER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
+    use rhizome_wire::wire::{Advertised, STRIPES};
+
+    use super::*;
+    use crate::fixtures::{
+        ME, PRODUCER, advert, at, config, header, identity, neighbourhood, peer,
+    };
+    use crate::neighbourhood::Neighbourhood;
+    use crate::score::Observation;
+
+    struct Node {
+        around: Neighbourhood,
+        config: Config,
+        now: Time,
+        rng: SmallRng,
+    }
+
+    impl Node {
+        fn new(me: PeerId, rtts_ms: &[u64]) -> Node {
+            let (around, rng) = (neighbourhood(me, rtts_ms), SmallRng::seed_from_u64(1));
+            let mut node = Node { around, config: config(me), now: at(1000), rng };
+            node.review();
+            node
+        }
+
+        fn hear(&mut self, slot: Slot, entry: Advertised) {
+            self.around.trees.handle_advert(slot, advert(entry));
+        }
+
+        fn review(&mut self) -> Reviewed {
+            self.now += Duration::from_millis(50);
+            let Neighbourhood { trees, neighbours, .. } = &mut self.around;
+            trees.review(
+                self.now,
+                &self.config,
+                neighbours,
+                (None, Height::ZERO),
+                |_| None,
+                &mut self.rng,
+            )
+        }
+
+        fn children_of(&self, slot: Slot) -> usize {
+            self.around.trees.subscriptions(slot).0
+        }
+    }
+
+    fn offer(distance: u16) -> Advertised {
+        Advertised::Offer { distance, hops: 2 }
+    }
+
+    #[test]
+    fn equal_neighbours_share_the_stripes_and_a_far_one_gets_none() {
+        let mut node = Node::new(ME, &[20, 20, 20]);
+        [100, 100, 390].into_iter().enumerate().for_each(|(slot, ms)| node.hear(slot, offer(ms)));
+        node.review();
+        assert_eq!([0, 1, 2].map(|slot| node.children_of(slot)), [16, 16, 0]);
+    }
+
+    #[test]
+    fn a_parent_is_sent_a_subscription_and_the_others_a_longer_offer() {
+        let mut node = Node::new(ME, &[20, 20]);
+        node.hear(0, offer(100));
+        let adverts = node.review().adverts;
+        let told = |slot| adverts.iter().find(|(to, _)| *to == peer(slot)).unwrap().1[0].stripes[0];
+        assert_eq!(told(0), Advertised::Subscription { delay: 0, size: 1 });
+        assert_eq!(told(1), Advertised::Offer { distance: 119, hops: 3 });
+    }
+
+    #[test]
+    fn an_offer_that_may_come_from_its_own_subtree_is_not_taken_until_that_has_heard() {
+        let mut node = Node::new(ME, &[20, 20, 20]);
+        node.hear(0, offer(100));
+        node.hear(1, Advertised::Subscription { delay: 10, size: 2 });
+        node.hear(2, offer(390));
+        node.review();
+        node.hear(0, Advertised::Nothing);
+        node.review();
+        assert_eq!(node.children_of(2), 0);
+        (0..20).for_each(|_| drop(node.review()));
+        assert_eq!(node.children_of(2), STRIPES);
+    }
+
+    #[test]
+    fn the_producer_offers_each_stripe_to_one_neighbour() {
+        let mut node = Node::new(PRODUCER, &[10, 20, 30, 40, 50, 60, 70, 80]);
+        (0..8).for_each(|slot| node.hear(slot, Advertised::Nothing));
+        let adverts = node.review().adverts;
+        for stripe in 0..STRIPES {
+            let offers =
+                adverts.iter().filter(|(_, it)| it[0].stripes[stripe] != Advertised::Nothing);
+            assert_eq!(offers.count(), 1);
+        }
+    }
+
+    #[test]
+    fn a_suspect_keeps_the_one_stripe_by_which_it_can_clear_itself() {
+        let mut node = Node::new(PRODUCER, &[20; 12]);
+        let Neighbourhood { trees, neighbours, scores, .. } = &mut node.around;
+        (0..4).for_each(|slot| _ = scores.observe(node.now, peer(slot), Observation::Deaf));
+        trees.refresh_links(neighbours, scores, 9.0);
+        (0..12).for_each(|slot| node.hear(slot, Advertised::Nothing));
+        node.review();
+        let forest = node.around.trees.forest(PRODUCER).unwrap();
+        let stripes = |slot| (0..STRIPES).filter(|&it| forest.first_hop(it) == Some(slot)).count();
+        assert_eq!([0, 1, 2, 3].map(stripes), [1; 4]);
+    }
+
+    #[test]
+    fn a_first_hop_that_did_not_take_up_its_stripes_is_tried_again_later() {
+        let mut node = Node::new(PRODUCER, &[20; 12]);
+        let stripes_of_first = |node: &Node| {
+            let forest = node.around.trees.forest(PRODUCER).unwrap();
+            (0..STRIPES).filter(|&it| forest.first_hop(it) == Some(0)).count()
+        };
+        let mut history = Vec::new();
+        for _ in 0..800 {
+            node.hear(0, Advertised::Nothing);
+            for slot in 1..12 {
+                let (mut advert, trees) = (advert(offer(30)), &mut node.around.trees);
+                let forest = trees.forest(PRODUCER).unwrap();
+                for stripe in (0..STRIPES).filter(|&it| forest.first_hop(it) == Some(slot)) {
+                    advert.stripes[stripe] = Advertised::Subscription { delay: 0, size: 1 };
+                }
+                trees.handle_advert(slot, advert);
+            }
+            node.review();
+            history.push(stripes_of_first(&node) > 0);
+        }
+        history.dedup();
+        assert!(history.ends_with(&[true, false, true, false]), "{history:?}");
+    }
+
+    #[test]
+    fn a_new_forest_waits_a_while_for_a_better_offer_than_a_suspects() {
+        let mut node = Node::new(ME, &[20]);
+        let Neighbourhood { trees, neighbours, scores, .. } = &mut node.around;
+        scores.observe(node.now, peer(0), Observation::Withheld(1.0));
+        trees.refresh_links(neighbours, scores, 9.0);
+        node.hear(0, offer(0));
+        node.review();
+        assert_eq!(node.children_of(0), 0);
+        (0..40).for_each(|_| drop(node.review()));
+        assert_eq!(node.children_of(0), STRIPES);
+    }
+
+    #[test]
+    fn a_forest_costs_no_adverts_once_its_turn_is_over_except_to_a_latecomer() {
+        let mut node = Node::new(ME, &[20, 20]);
+        node.hear(0, offer(100));
+        node.review();
+        node.around.trees.expect([PeerId(15)].into_iter());
+        let told = |node: &mut Node| {
+            let adverts = (0..30).flat_map(|_| node.review().adverts).flat_map(|(_, all)| all);
+            adverts.filter(|it| it.producer == advert(Advertised::Nothing).producer).count()
+        };
+        assert_eq!(told(&mut node), 0);
+        assert_eq!(node.around.trees.forest(PRODUCER).unwrap().parent(0), Some(0));
+        node.hear(1, Advertised::Nothing);
+        assert!((1..=2).contains(&told(&mut node)));
+    }
+
+    #[test]
+    fn a_producer_borrows_a_forest_that_reaches_it_until_it_has_its_own() {
+        let mut node = Node::new(ME, &[20]);
+        let hub = |node: &Node| node.around.trees.choose_hub(&node.config.roster);
+        assert_eq!(hub(&node), None);
+        node.hear(0, offer(100));
+        node.review();
+        let found = hub(&node).map(|hub| (hub.key, hub.climb_ms.get()));
+        assert_eq!(found, Some((identity(PRODUCER).key(), 119)));
+        for (len, borrows) in [(1 << 20, true), (8 << 20, false)] {
+            let (trees, block) = (&mut node.around.trees, header(1, len));
+            trees.follow_block(node.now, &node.config, block.fields(), (ME, PRODUCER));
+            assert_eq!(hub(&node).is_some(), borrows);
+        }
+    }
+
+    #[test]
+    fn blocks_out_of_turn_leave_room_for_the_producers_that_the_host_names() {
+        let mut node = Node::new(ME, &[20]);
+        let (trees, block) = (&mut node.around.trees, header(1, 8 << 20));
+        for id in (1..15).map(PeerId) {
+            trees.follow_block(node.now, &node.config, block.fields(), (id, id));
+        }
+        assert_eq!(trees.forests.len(), 1 + MAX_UNEXPECTED);
+        for id in 100..100 + MAX_FORESTS - trees.forests.len() {
+            let dormant = (Forest::new(node.now, &identity(ME).key(), false), at(id as u64));
+            trees.forests.insert(PeerId(id as u32), dormant);
+        }
+        trees.expect([PeerId(15)].into_iter());
+        node.review();
+        let kept = [15, 100, 101, 0].map(|id| node.around.trees.forest(PeerId(id)).is_some());
+        assert_eq!(kept, [true, false, true, true]);
+    }
+}

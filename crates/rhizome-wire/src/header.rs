@@ -1,0 +1,219 @@
+//! What a producer signs about a whole block.
+
+use std::num::NonZeroU16;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes};
+use rhizome_codec::Geometry;
+use rhizome_link::PeerId;
+use rhizome_overlay::{Identity, PublicKey, Roster, Signatures};
+
+use crate::names::{BlockHash, BlockName, Height};
+use crate::wire::{Malformed, Tag, take};
+
+/// The bytes of a header's fixed fields. Any hub's key and the note follow them, and then the
+/// signature.
+const BODY_BYTES: usize = 32 + 32 + 8 + 8 + 4 + 2 + 1 + 4 + 32 + 32 + 2;
+
+/// A block's header, before signing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Header {
+    /// The network that the block is for.
+    pub network: [u8; 32],
+    /// The producer's Ed25519 key.
+    pub producer: PublicKey,
+    /// The block's height.
+    pub height: Height,
+    /// The highest height below this one that may have a block, or 0. A sole producer names its own
+    /// last block, and thereby says that the heights in between have none.
+    pub previous: Height,
+    /// The block's length and how it is cut up.
+    pub geometry: Geometry,
+    /// How long the producer expects to take to send each generation. Lateness is judged by it.
+    pub pace: Duration,
+    /// The hash of the generators that the commitments use.
+    pub generators: [u8; 32],
+    /// BLAKE3 of the block's bytes.
+    pub hash: BlockHash,
+    /// Whose trees the block goes down, if not its producer's.
+    pub hub: Option<Hub>,
+    /// Up to [`MAX_NOTE`](Self::MAX_NOTE) bytes for the hosts' [judges](crate::Judge), such as a proof
+    /// that the producer has been elected.
+    pub note: Bytes,
+}
+
+/// A producer whose trees another one borrows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hub {
+    /// The hub's Ed25519 key.
+    pub key: PublicKey,
+    /// How many milliseconds a generation should take to climb to it.
+    pub climb_ms: NonZeroU16,
+}
+
+impl Header {
+    /// The longest note. A VRF proof takes 80 bytes, and a BLS signature 96.
+    pub const MAX_NOTE: usize = 128;
+
+    /// The hash by which a header names a producer's generators.
+    pub fn name_generators(roster: &Roster, generators: &[u8]) -> [u8; 32] {
+        let used = generators.len().min(roster.width() * 32);
+        blake3::hash(&generators[..used]).into()
+    }
+
+    /// Whether these are the generators that the header names. Verified against any others, an
+    /// honest peer's pieces would look forged.
+    pub fn names(&self, generators: &[u8]) -> bool {
+        blake3::hash(generators) == self.generators
+    }
+
+    /// The generators that the header names, if the roster has them, or had them earlier.
+    pub fn generators_in<'a>(&self, roster: &'a Roster) -> Option<&'a [u8]> {
+        let generators = &roster.member(roster.id(&self.producer)?).generators;
+        self.names(generators).then_some(generators)
+    }
+
+    /// The producer whose trees the block borrows, if the roster has it.
+    pub fn lender(&self, roster: &Roster) -> Option<PeerId> {
+        roster.find(&self.hub?.key).filter(|hub| roster.producers().contains(hub))
+    }
+
+    /// Whether a network with this roster admits the header, if its signature holds.
+    pub fn fits(&self, roster: &Roster) -> bool {
+        roster
+            .find(&self.producer)
+            .is_some_and(|producer| roster.may_produce(producer, self.height.0))
+            && self.generators_in(roster).is_some()
+            && self.can_travel(roster)
+    }
+
+    /// Whether a network with this roster could carry the block, whoever signed it.
+    pub fn can_travel(&self, roster: &Roster) -> bool {
+        self.network == roster.network_id()
+            && self.geometry.width() == roster.width()
+            && self.geometry.block_len() <= roster.max_block_size()
+    }
+
+    /// Signs the header.
+    pub fn sign<S: Signatures>(self, identity: &Identity) -> SignedHeader {
+        let mut bytes = Vec::with_capacity(BODY_BYTES + self.note.len() + 64);
+        bytes.put_slice(&self.network);
+        bytes.put_slice(&self.producer.0);
+        bytes.put_u64(self.height.0);
+        bytes.put_u64(self.previous.0);
+        bytes.put_u32(self.geometry.block_len() as u32);
+        bytes.put_u16(self.geometry.width() as u16);
+        bytes.put_u8(self.geometry.parity_count() as u8);
+        bytes.put_u32(self.pace.as_micros() as u32);
+        bytes.put_slice(&self.generators);
+        bytes.put_slice(&self.hash.0);
+        bytes.put_u16(self.hub.map_or(0, |hub| hub.climb_ms.get()));
+        if let Some(hub) = &self.hub {
+            bytes.put_slice(&hub.key.0);
+        }
+        bytes.put_slice(&self.note);
+        let digest = digest(&bytes);
+        bytes.put_slice(&S::sign(identity.signing_key(), &digest));
+        SignedHeader { fields: self, digest, bytes: bytes.into() }
+    }
+}
+
+fn parse_geometry(rest: &mut &[u8]) -> Result<Geometry, Malformed> {
+    let (len, width, parity) = (rest.try_get_u32()?, rest.try_get_u16()?, rest.try_get_u8()?);
+    let geometry = Geometry::new(len as usize, width.into());
+    geometry.and_then(|geometry| geometry.with_parity(parity.into())).map_err(|_| Malformed)
+}
+
+fn parse_hub(rest: &mut &[u8]) -> Result<Option<Hub>, Malformed> {
+    let Some(climb_ms) = NonZeroU16::new(rest.try_get_u16()?) else { return Ok(None) };
+    Ok(Some(Hub { key: take(rest)?.into(), climb_ms }))
+}
+
+fn digest(body: &[u8]) -> [u8; 32] {
+    blake3::derive_key("rhizome 1 header", body)
+}
+
+/// A header with its signature, which may not have been verified yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SignedHeader {
+    fields: Header,
+    digest: [u8; 32],
+    bytes: Bytes,
+}
+
+impl SignedHeader {
+    /// Reads a header without verifying its signature.
+    pub fn parse(bytes: &[u8]) -> Result<SignedHeader, Malformed> {
+        let (body, _) = bytes.split_last_chunk::<64>().ok_or(Malformed)?;
+        let mut rest = body;
+        let fields = Header {
+            network: take(&mut rest)?,
+            producer: take(&mut rest)?.into(),
+            height: Height(rest.try_get_u64()?),
+            previous: Height(rest.try_get_u64()?),
+            geometry: parse_geometry(&mut rest)?,
+            pace: Duration::from_micros(rest.try_get_u32()?.into()),
+            generators: take(&mut rest)?,
+            hash: take(&mut rest)?.into(),
+            hub: parse_hub(&mut rest)?,
+            note: Bytes::copy_from_slice(rest),
+        };
+        if fields.previous >= fields.height || fields.note.len() > Header::MAX_NOTE {
+            return Err(Malformed);
+        }
+        let digest = digest(body);
+        Ok(SignedHeader { fields, digest, bytes: Bytes::copy_from_slice(bytes) })
+    }
+
+    /// The producer that a header names, without the work of [parsing](Self::parse) it.
+    pub fn producer_of(bytes: &[u8]) -> Option<PublicKey> {
+        take(&mut bytes.get(32..)?).ok().map(PublicKey)
+    }
+
+    /// Whether the producer that the header names did sign it.
+    pub fn is_signed<S: Signatures>(&self) -> bool {
+        self.bytes
+            .last_chunk()
+            .is_some_and(|signature| S::is_signed(&self.fields.producer, &self.digest, signature))
+    }
+
+    /// Everything that was signed.
+    pub fn fields(&self) -> &Header {
+        &self.fields
+    }
+
+    /// The block's height.
+    pub fn height(&self) -> Height {
+        self.fields.height
+    }
+
+    /// The block's length in bytes.
+    pub fn block_len(&self) -> usize {
+        self.fields.geometry.block_len()
+    }
+
+    /// BLAKE3 of the block's bytes.
+    pub fn hash(&self) -> BlockHash {
+        self.fields.hash
+    }
+
+    /// The block that the header is for.
+    pub fn name(&self) -> BlockName {
+        BlockName { height: self.fields.height, hash: self.fields.hash }
+    }
+
+    /// What the signature covers, and what manifests are bound to.
+    pub fn digest(&self) -> &[u8; 32] {
+        &self.digest
+    }
+
+    /// The short name that frames use for this header.
+    pub fn tag(&self) -> Tag {
+        std::array::from_fn(|i| self.digest[i])
+    }
+
+    /// The header as it is sent and stored.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+}
