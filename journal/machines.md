@@ -6,7 +6,7 @@ At `7b346cf`, **a scale model of 3,013 nodes had a p99 of 1,297 ms**, and 1,005 
 Before that, **1,000 nodes on 253 machines held the target, with a p99 of 1,031 ms**, and 1,012 through kills, pauses and a partition.
 At 20 % loss they first broke `lean`, at 1.42 times the block. After a fix (`ad0147d`) the same run held, at 1.29.
 Those machines held four relays each. With six, 300 nodes broke `on-time`, and once `cut-off`; four is an easier test,
-and those failures stand. **3,000 nodes have not been run at full size**: at four
+and those failures stand. **3,000 nodes were run at full size only [later](three-thousand.md)**: at four
 to a machine they need about 750 machines of four cores, which is more than we could have.
 
 Every run that was made, newest first. [docs/machines.md](../docs/machines.md) says how to make one.

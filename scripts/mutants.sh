@@ -18,8 +18,8 @@ case $part in
   link) package=rhizome-link files='crates/rhizome-link/src/**/*.rs' ;;
   search) package=rhizome-lab files='crates/rhizome-mesh/src/search/*.rs' ;;
   store) package=rhizome-node files='crates/rhizome-node/src/store/*.rs' ;;
-  verify) package=rhizome-lab files='crates/rhizome-mesh/src/{verify,job}/*.rs' ;;
-  trust) package=rhizome-lab files='crates/rhizome-mesh/src/score.rs' ;;
+  verify) package=rhizome-lab files='crates/rhizome-multicast/src/{verify,job}/*.rs' ;;
+  trust) package=rhizome-lab files='crates/rhizome-multicast/src/score.rs' ;;
   *) echo "there is no part '$part'" >&2 && exit 2 ;;
 esac
 # Which test programs to build, and which of their tests to run.
@@ -32,8 +32,8 @@ case $part-$pass in
   search-slow) targets=(--test=fuzz) tests=(by_hash::) ;;
   store-quick) targets=(--lib) tests=(store:: --skip=at_any_point) ;;
   store-slow) targets=(--lib) tests=() ;;
-  verify-quick) package=rhizome-mesh targets=(--lib) tests=(verify::) ;;
-  trust-quick) package=rhizome-mesh targets=(--lib) tests=(score::) ;;
+  verify-quick) package=rhizome-multicast targets=(--lib) tests=(verify::) ;;
+  trust-quick) package=rhizome-multicast targets=(--lib) tests=(score::) ;;
   verify-slow | trust-slow) targets=(--test=verification) tests=() ;;
   *) echo "there is no pass '$pass'" >&2 && exit 2 ;;
 esac

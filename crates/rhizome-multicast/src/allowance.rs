@@ -35,7 +35,7 @@ const MAX_GATHERING: Duration = Duration::from_millis(5);
 /// wait meanwhile, and its links end if they wait for long.
 const MAX_TURN: Duration = Duration::from_millis(10);
 
-/// Lets the thread that drives a [`Mesh`](crate::Mesh) spend up to half its time on brief jobs.
+/// Lets the thread that drives a `Mesh` spend up to half its time on brief jobs.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Allowance {
     paid_off_at: Time,

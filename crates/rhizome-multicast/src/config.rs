@@ -39,7 +39,7 @@ pub struct Config {
     pub downlink_mbit: Option<u32>,
     /// How many of the newest blocks it keeps, and fetches if it missed them.
     pub retain_blocks: usize,
-    /// How many neighbours must have told it their heights before it is [synced](crate::Mesh::synced).
+    /// How many neighbours must have told it their heights before it is synced.
     /// By default three, or half of fewer sources, under the roster and the pins in force.
     pub publish_quorum: Option<usize>,
     /// How many neighbours should hold one of this node's blocks before a later one pushes it out of the

@@ -77,7 +77,7 @@ impl Block {
     }
 }
 
-/// How a call to [`Mesh::fetch`](crate::Mesh::fetch) ended.
+/// How a call to `Mesh::fetch` ended.
 #[derive(Clone, Debug)]
 pub struct Fetched {
     /// What was asked for.
@@ -86,7 +86,7 @@ pub struct Fetched {
     pub block: Result<Block, NoBlock>,
 }
 
-/// Why a call to [`Mesh::fetch`](crate::Mesh::fetch) ended without the block.
+/// Why a call to `Mesh::fetch` ended without the block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NoBlock {
     /// The node was ready and running all through the search, asked the whole mesh, and had no offer.
@@ -172,11 +172,11 @@ pub struct Rates {
     pub downlink_mbit: Option<u32>,
 }
 
-/// Output of [`Mesh::poll_event`](crate::Mesh::poll_event), to be acted on in order.
+/// Output of `Mesh::poll_event`, to be acted on in order.
 #[derive(Clone, Debug)]
 pub enum Event {
     /// This node signed a block. Sync the header and the bytes, then call
-    /// [`handle_saved`](crate::Mesh::handle_saved). Nothing is sent before that.
+    /// `handle_saved`. Nothing is sent before that.
     Signed {
         /// The header.
         header: SignedHeader,
@@ -208,7 +208,7 @@ pub enum Event {
         height: Height,
     },
     /// A block matches its signed hash. Sync it, record the delivery unless the height is already
-    /// recorded, then call [`handle_stored`](crate::Mesh::handle_stored).
+    /// recorded, then call `handle_stored`.
     Complete {
         /// The block. Its chunks are those of the [`Event::Chunk`]s.
         block: Block,
@@ -218,10 +218,10 @@ pub enum Event {
     /// A block that the host asked for by hash, or signed as a rival, matches its signed hash. It
     /// is not the one that this node takes for its height unasked. Deliver it, unless it has been
     /// delivered already or the log no longer shows whether it has. Once it is durably recorded, or has
-    /// failed, call [`handle_rival_stored`](crate::Mesh::handle_rival_stored).
+    /// failed, call `handle_rival_stored`.
     Rival(Block),
     /// Somebody wants a block that may be in the store. Read it, check it and call
-    /// [`handle_loaded`](crate::Mesh::handle_loaded).
+    /// `handle_loaded`.
     Load {
         /// The block.
         name: BlockName,
@@ -254,15 +254,15 @@ pub enum Event {
     /// checksum. Losing it costs needless gaps and receipts, but no right answer.
     Skips(Bytes),
     /// The witnesses in office, in at most [`MAX_EPOCH_LEN`] bytes. Replace the last record atomically, with a
-    /// checksum, and sync it. Then call [`handle_epoch_saved`](crate::Mesh::handle_epoch_saved); no other
+    /// checksum, and sync it. Then call `handle_epoch_saved`; no other
     /// comes before that. The record must not outlive a block that was reported as stored before it.
     Epoch(Bytes),
-    /// Another member's host has [sent](crate::Mesh::send_message) this node's host some bytes.
+    /// Another member's host has sent this node's host some bytes.
     Message(Message),
     /// A peer was cut off. Store this durably.
     CutOff(CutOff),
     /// One producer has signed two different blocks for a height. Keep their headers, which
-    /// [`Equivocation::verify`](crate::Equivocation::verify) checks.
+    /// [`Equivocation::verify`](crate::evidence::Equivocation::verify) checks.
     Evidence {
         /// The producer's key.
         producer: PublicKey,
@@ -275,14 +275,14 @@ pub enum Event {
     },
     /// The keys of the present neighbours, to try first at the next start.
     Neighbours(Vec<PublicKey>),
-    /// The host has [released](crate::Mesh::release) all of this node's own blocks up to this height. Storing that
+    /// The host has released all of this node's own blocks up to this height. Storing that
     /// needs no sync: with an older height, the host only asks again about more blocks after a start.
     Released(Height),
     /// The rates to start from at the next start.
     Rates(Rates),
 }
 
-/// Bytes from another member's host, which this node's may [answer](crate::Mesh::reply).
+/// Bytes from another member's host, which this node's may answer.
 #[derive(Clone, Debug)]
 pub struct Message {
     /// The member, whose key has authenticated the bytes.

@@ -8,6 +8,7 @@
 
 #![expect(missing_docs, reason = "most items are public only for `rhizome-mesh`")]
 #![allow(clippy::len_without_is_empty, reason = "it would ask for methods that nobody calls")]
+#![allow(rustdoc::private_intra_doc_links, reason = "the comments are for those who read the code")]
 
 // Each group of modules uses only its own and those above it.
 

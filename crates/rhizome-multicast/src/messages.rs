@@ -1,5 +1,5 @@
 //! Frames between members that need not be neighbours: a producer's messages to its witnesses, and any
-//! member's [questions](Frame::is_question), such as [polls](crate::polls).
+//! member's [questions](Frame::is_question), such as polls.
 //!
 //! A frame to a neighbour goes on the link. Any other public member is reached with a
 //! [direct datagram](DirectKey), which may have one reply. A hidden producer sends nothing except on its

@@ -77,7 +77,7 @@ pub enum PublishError {
     /// The block is larger than the roster allows.
     #[error("the block is larger than the network allows")]
     TooLarge,
-    /// The block's note is longer than [`Header::MAX_NOTE`](crate::Header::MAX_NOTE).
+    /// The block's note is longer than [`Header::MAX_NOTE`](rhizome_wire::header::Header::MAX_NOTE).
     #[error("the note is too long")]
     LongNote,
     /// The height is 0, is closed, or is below one that is being signed.

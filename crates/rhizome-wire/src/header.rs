@@ -37,7 +37,7 @@ pub struct Header {
     pub hash: BlockHash,
     /// Whose trees the block goes down, if not its producer's.
     pub hub: Option<Hub>,
-    /// Up to [`MAX_NOTE`](Self::MAX_NOTE) bytes for the hosts' [judges](crate::Judge), such as a proof
+    /// Up to [`MAX_NOTE`](Self::MAX_NOTE) bytes for the hosts' judges, such as a proof
     /// that the producer has been elected.
     pub note: Bytes,
 }

@@ -15,7 +15,7 @@ use crate::judge::Judge;
 
 impl<B: Backend> Mesh<B> {
     /// Says that the consensus has reached this height. The position never goes back. Headers
-    /// beyond the roster's [horizon](Roster::with_horizon) wait, and no height above it is ever
+    /// beyond the roster's [horizon](crate::Roster::with_horizon) wait, and no height above it is ever
     /// closed.
     ///
     /// No third of the producers can push blocks out with heights that are not named.
@@ -32,7 +32,7 @@ impl<B: Backend> Mesh<B> {
     }
 
     /// Gives the time of day, by which queries and direct requests are dated. It should not fall across restarts. It need
-    /// agree with other nodes' only if the roster has a [clock](Roster::with_clock).
+    /// agree with other nodes' only if the roster has a [clock](crate::Roster::with_clock).
     pub fn handle_clock(&mut self, now: Time, unix_time: Duration) {
         self.searches.handle_clock(now, unix_time);
         self.multicast.messages.handle_clock(unix_time);

@@ -15,7 +15,7 @@ use crate::polls::Holdings;
 
 impl<B: Backend> Mesh<B> {
     /// This node's epoch. It has none at first, nor if it has no disk, is neither public nor a producer, or is in a
-    /// roster that [cannot form one](Roster::has_epochs).
+    /// roster that [cannot form one](crate::Roster::has_epochs).
     pub fn epoch(&self) -> Option<&Epoch> {
         self.epochs.epoch()
     }

@@ -23,11 +23,11 @@ pub use self::types::{
 use crate::backend::Backend;
 use crate::backend::{Shape, Share, Undecodable, Verdict};
 
-/// Something to [`run`](Job::run) on a worker thread, or on the spot if an [`Allowance`](crate::Allowance) admits it.
+/// Something to [`run`](Job::run) on a worker thread, or on the spot if an [`Allowance`](crate::allowance::Allowance) admits it.
 /// Its result carries the time at which it was handed out.
 pub struct Job<B: Backend>(pub Task<B>, pub Time);
 
-/// The result of a [`Job`], for [`Mesh::handle_done`](crate::Mesh::handle_done).
+/// The result of a [`Job`], for `Mesh::handle_done`.
 pub struct Done<B: Backend>(pub Outcome<B>, pub Time);
 
 pub enum Task<B: Backend> {

@@ -49,7 +49,7 @@ pub struct Outgoing {
     /// The length of each.
     pub frame_len: usize,
     /// Bytes that a simulation's backend leaves out of each, which still count against rates. It is
-    /// 0 with the real backend, [`Ristretto`](crate::Ristretto).
+    /// 0 with the real backend, [`Ristretto`](crate::backend::Ristretto).
     pub omitted: usize,
 }
 
@@ -77,7 +77,7 @@ pub struct Transmit {
     /// The length of each.
     pub segment_size: usize,
     /// Bytes that a simulation's backend leaves out of each, which still count against rates. It is
-    /// 0 with the real backend, [`Ristretto`](crate::Ristretto).
+    /// 0 with the real backend, [`Ristretto`](crate::backend::Ristretto).
     pub omitted: usize,
     /// Whether it is a reply to a source that anyone could have forged, and must leave room for the links.
     pub is_expendable: bool,

@@ -84,7 +84,7 @@ pub type Tag = [u8; 16];
 
 /// A short keyed hash of a manifest. Each piece carries one to say which manifest its sender meant,
 /// so that the piece is never verified against another. See
-/// [`Manifest::binding`](crate::Manifest::binding).
+/// [`Manifest::binding`](crate::manifest::Manifest::binding).
 pub type Binding = [u8; 6];
 
 /// A short hash of a block's hash, keyed with the secret of one link.
@@ -97,7 +97,7 @@ pub enum Frame<'a> {
     Header {
         /// How long ago the sender thinks it was published, if that is recent.
         age: Option<Duration>,
-        /// A [`SignedHeader`](crate::SignedHeader).
+        /// A [`SignedHeader`](crate::header::SignedHeader).
         header: &'a [u8],
     },
     /// One generation's commitments.
@@ -108,7 +108,7 @@ pub enum Frame<'a> {
         tag: Tag,
         /// The generation.
         generation: u16,
-        /// A [`Manifest`](crate::Manifest).
+        /// A [`Manifest`](crate::manifest::Manifest).
         manifest: &'a [u8],
     },
     /// A coded piece, with its coefficients.
@@ -131,7 +131,7 @@ pub enum Frame<'a> {
     Offer {
         /// How many nodes would have to fetch it first, the sender included.
         hops: u8,
-        /// A [`SignedHeader`](crate::SignedHeader).
+        /// A [`SignedHeader`](crate::header::SignedHeader).
         header: &'a [u8],
     },
     /// Asks for the generators of an offered block, because the sender's roster lacks them.
