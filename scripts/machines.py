@@ -157,12 +157,15 @@ class Machine:
                 self.note("usage", node=node, **used, disk_mib=disk_mib(self.data(node)))
             self.cpu_ms[node] = cpu_ms
         counters = Path("/sys/class/net", self.args.interface, "statistics")
-        traffic = [int((counters / name).read_text()) for name in ("rx_bytes", "tx_bytes")]
+        names = ("rx_bytes", "tx_bytes", "rx_packets", "tx_packets")
+        traffic = [int((counters / name).read_text()) for name in names]
         if count:
             # An interface cannot tell a machine's nodes apart, so each is given their mean.
-            received, sent = ((new - old) // len(self.nodes) for new, old in zip(traffic, self.traffic))
+            means = ((new - old) // len(self.nodes) for new, old in zip(traffic, self.traffic))
+            received, sent, packets_in, packets_out = means
             for node in self.nodes:
                 self.note("traffic", node=node, received_bytes=received, sent_bytes=sent)
+                self.note("datagrams", node=node, received=packets_in, sent=packets_out)
         self.traffic = traffic
 
     def save_traces(self):

@@ -144,6 +144,8 @@ pub enum Fact {
     // Totals from the first publish to the end. Several of one kind for one node add up.
     /// IP bytes, counted outside the node.
     Traffic { node: NodeId, received_bytes: u64, sent_bytes: u64 },
+    /// IP packets, counted outside the node.
+    Datagrams { node: NodeId, received: u64, sent: u64 },
     /// What the nodes sent into a queue or policer until the fourth block's time, and from then on.
     Queued { queue: QueueId, first_blocks: Offered, later_blocks: Offered },
     /// What a flow of somebody else's sent into a queue, for so long while blocks were published.

@@ -16,6 +16,8 @@ pub(super) struct Traffic {
     /// A node that produced every block has nothing to receive, and is left out.
     pub(super) received: Distribution,
     pub(super) sent: Distribution,
+    /// The producer of each block that travelled.
+    pub(super) producers: Vec<NodeId>,
     received_in_envelope: Distribution,
     mean_block_size: u64,
 }
@@ -50,6 +52,7 @@ impl Traffic {
         Self {
             received: receivers().map(|(_, ratios)| ratios.0).collect(),
             sent: nodes.values().map(|ratios| ratios.1).collect(),
+            producers: blocks.iter().map(|call| call.producer).collect(),
             received_in_envelope: receivers()
                 .filter(|(node, _)| in_envelope(**node))
                 .map(|(_, r)| r.0)

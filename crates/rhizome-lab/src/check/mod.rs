@@ -10,6 +10,7 @@ mod catch_up;
 mod clean;
 mod confirmed;
 mod cut_off;
+mod datagrams;
 mod detail;
 mod fair;
 mod faults;
@@ -98,6 +99,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
         missing,
         received_ratio: traffic.received.spread(),
         sent_ratio: traffic.sent.spread(),
+        datagrams_per_block: datagrams::per_block(&history, &traffic.producers),
         mixed_before_decode: (relayed > 0).then(|| mixed as f64 / relayed as f64),
         cpu_ms_per_block: usage.cpu_ms_per_block(&history),
         rss_mib: usage.rss_mib(),

@@ -31,6 +31,7 @@ use self::progress::Progress;
 pub use self::slow_disk::SlowSyncs;
 use self::workspace::Workspace;
 use crate::check::{self, LoadError};
+use crate::network::Tally;
 use crate::plan::{Action, Ending, NodeId, NodePlan, Plan, Role, Step};
 use crate::record::{Fact, Record, Setting};
 use crate::recorder::{Api, Clock, Recorder};
@@ -80,8 +81,8 @@ pub struct Devnet<'a> {
 
 /// What a node has used since the start.
 struct Totals {
-    sent_bytes: u64,
-    received_bytes: u64,
+    sent: Tally,
+    received: Tally,
     cpu: Duration,
 }
 
@@ -242,11 +243,7 @@ impl<'a> Devnet<'a> {
 
     fn totals(&self, node: NodeId) -> Totals {
         let (sent, received) = self.shaper.traffic(node);
-        Totals {
-            sent_bytes: sent.bytes,
-            received_bytes: received.bytes,
-            cpu: self.nodes[node as usize].usage().cpu,
-        }
+        Totals { sent, received, cpu: self.nodes[node as usize].usage().cpu }
     }
 
     /// Records what each node has used since the `baseline`, and whether the machine could afford
@@ -265,8 +262,13 @@ impl<'a> Devnet<'a> {
             nodes_cpu += cpu;
             recorder.note(Fact::Traffic {
                 node,
-                sent_bytes: now.sent_bytes - before.sent_bytes,
-                received_bytes: now.received_bytes - before.received_bytes,
+                sent_bytes: now.sent.bytes - before.sent.bytes,
+                received_bytes: now.received.bytes - before.received.bytes,
+            });
+            recorder.note(Fact::Datagrams {
+                node,
+                sent: now.sent.packets - before.sent.packets,
+                received: now.received.packets - before.received.packets,
             });
             recorder.note(Fact::Usage {
                 node,

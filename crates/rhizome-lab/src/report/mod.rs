@@ -50,6 +50,8 @@ pub struct Report {
     pub received_ratio: Option<Spread>,
     /// IP bytes out, over the sum of block sizes.
     pub sent_ratio: Option<Spread>,
+    /// The median relay's IP packets for each block.
+    pub datagrams_per_block: Option<Datagrams>,
     /// The share of relayed pieces that combined two or more pieces and were made below full rank.
     pub mixed_before_decode: Option<f64>,
     /// A node's CPU time for each block.
@@ -74,6 +76,15 @@ pub struct Report {
     pub warnings: Vec<String>,
     /// What only the page shows.
     pub detail: Detail,
+}
+
+/// IP packets, counted outside the node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Datagrams {
+    /// Those that left the node, lost ones included.
+    pub sent: u64,
+    /// Those that reached the node.
+    pub received: u64,
 }
 
 /// Why the slowest delivery took as long as it did.
@@ -314,6 +325,10 @@ impl Report {
             "missing": self.missing,
             "received_ratio": spread(self.received_ratio),
             "sent_ratio": spread(self.sent_ratio),
+            "datagrams_per_block": {
+                "sent": self.datagrams_per_block.map(|datagrams| datagrams.sent),
+                "received": self.datagrams_per_block.map(|datagrams| datagrams.received),
+            },
             "mixed_before_decode": self.mixed_before_decode,
             "cpu_ms_per_block": spread(self.cpu_ms_per_block),
             "rss_mib": spread(self.rss_mib),

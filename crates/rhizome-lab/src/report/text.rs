@@ -45,6 +45,7 @@ impl Display for Report {
         let graced = latency
             .p99_without_grace
             .filter(|&p99| latency.overall.is_none_or(|spread| spread.p99 != p99));
+        let datagrams = self.datagrams_per_block;
         let singles = [
             ("physical limit of the p99", latency.bound, "ms"),
             ("p99 without partition grace", graced, "ms"),
@@ -53,6 +54,12 @@ impl Display for Report {
                 self.mixed_before_decode.map(|share| share * 100.0),
                 "% of relayed pieces",
             ),
+            (
+                "datagrams sent",
+                datagrams.map(|all| all.sent as f64),
+                "a block, by the median relay",
+            ),
+            ("datagrams received", datagrams.map(|all| all.received as f64), "a block"),
             ("largest clock offset", self.clock_offset_ms, "ms, corrected for"),
             ("error of that, at most", self.clock_error_ms, "ms"),
         ];

@@ -16,6 +16,7 @@
 //! ```
 
 mod asker;
+mod census;
 mod client;
 mod consensus;
 mod costs;

@@ -8,6 +8,7 @@ use rhizome_link::{Class, PeerId, Time};
 use rhizome_mesh::wire::{Frame, PieceHead};
 use rhizome_mesh::{Config, ConfigError, Mesh, Recovered, Transmit};
 
+use super::census::{Census, Kind};
 use crate::hostile::{LabBackend, Part, Peer};
 use crate::plan::NodeId;
 use crate::record::{Fact, Hash};
@@ -91,13 +92,14 @@ impl<B: LabBackend> Player<B> {
         &mut self,
         now: Time,
         out: &mut Vec<u8>,
+        census: &mut Census,
         mut sees: impl FnMut(Exchange),
     ) -> Option<(Transmit, Option<NodeId>)> {
         let mesh = match self {
             Self::Node(mesh) => mesh,
             Self::Peer(peer) => return peer.poll_transmit(now, out),
         };
-        let mut transmit = mesh.poll_overlay(now, out);
+        let (mut transmit, mut kind) = (mesh.poll_overlay(now, out), Kind::Link);
         while transmit.is_none() {
             let run = mesh.poll_outgoing(now)?;
             if run.class == Class::Bulk
@@ -105,8 +107,9 @@ impl<B: LabBackend> Player<B> {
             {
                 sees(Exchange::of(mesh, run.peer, head));
             }
-            transmit = mesh.seal(now, &run, out);
+            (transmit, kind) = (mesh.seal(now, &run, out), Kind::of(&run));
         }
+        census.record_send(kind, out.len().div_ceil(transmit?.segment_size));
         Some((transmit?, None))
     }
 

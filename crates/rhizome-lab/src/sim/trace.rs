@@ -13,6 +13,10 @@ pub struct Meter {
     pub sent_bytes: u64,
     /// IP bytes in.
     pub received_bytes: u64,
+    /// IP packets out, lost ones included.
+    pub sent_packets: u64,
+    /// IP packets in.
+    pub received_packets: u64,
     /// Packets that found the queue at its uplink full.
     pub uplink_drops: u64,
     /// Packets that found the queue at its downlink full.
@@ -26,6 +30,8 @@ impl Meter {
         Self {
             sent_bytes: self.sent_bytes - earlier.sent_bytes,
             received_bytes: self.received_bytes - earlier.received_bytes,
+            sent_packets: self.sent_packets - earlier.sent_packets,
+            received_packets: self.received_packets - earlier.received_packets,
             uplink_drops: self.uplink_drops - earlier.uplink_drops,
             downlink_drops: self.downlink_drops - earlier.downlink_drops,
             cpu: self.cpu - earlier.cpu,
