@@ -58,7 +58,9 @@ pub fn names(
     let names = table.newest_first().filter_map(|entry| {
         entry.is_delivered.then(|| name(entry)).or_else(|| rival(entry.height()))
     });
-    request.answer((post, table.floor()), closed.highest_first(), names)
+    let mut page = request.answer((post, table.floor()), closed.highest_first(), names)?;
+    request.add_proven(&mut page, table.pruned_skips().highest_first());
+    Some(page)
 }
 
 /// Answers feedback on a block that has no transfer. Returns the block's header if the neighbour

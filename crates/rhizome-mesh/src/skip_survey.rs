@@ -1,9 +1,9 @@
 //! Proving that the heights which a sole producer's headers skip will never have a confirmed block.
 //!
 //! A height is proven once over half of the witnesses have named the very block above it, have promised no receipt
-//! there, and have had nothing there or between. A witness that has pruned the height cannot say that. So a node
-//! does not wait until it needs a proof: it [surveys](crate::survey) its new skips in batches, and its disk keeps
-//! the proofs. A chain without skips causes no survey.
+//! there, and have had nothing there or between. A witness that has pruned the height counts only while it remembers
+//! that it did so with a proof. So a node does not wait until it needs a proof: it [surveys](crate::survey) its new
+//! skips in batches, and its disk keeps the proofs. A chain without skips causes no survey.
 //!
 //! A node that goes by its pins asks those what they have proven, since a pin may be cut off with the producer.
 
@@ -92,6 +92,7 @@ impl SkipSurvey {
         let mut requests = survey.poll_round(now, polls.members());
         for (_, request) in &mut requests {
             request.is_second_hand = polls.is_second_hand();
+            request.wants_proven = true;
         }
         requests
     }
@@ -165,10 +166,15 @@ struct Said {
 impl Said {
     fn by(sheet: &Sheet, header: &SignedHeader) -> Said {
         let below = header.height().below();
+        if let Some(proven) = sheet.proven.highest_first().find(|span| span.contains(&below)) {
+            let previous = proven.start().below();
+            return Said::new(header, previous, Some(previous));
+        }
+        let floor = sheet.floor_at(header.fields().previous.plus(1)..=header.height());
         let used = sheet.names.range(..=below).next_back().map(|(&height, _)| height);
         let used = used.max(sheet.closed.highest_up_to(below)).unwrap_or(Height::ZERO);
         let name = sheet.names.get(&header.height()).filter(|name| name.hash == header.hash());
-        Said::new(header, used.max(sheet.floor), name.map(|name| name.previous))
+        Said::new(header, used.max(floor), name.map(|name| name.previous))
     }
 
     fn by_me(table: &Table, closed: &Spans, header: &SignedHeader) -> Said {

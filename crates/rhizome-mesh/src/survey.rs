@@ -42,6 +42,19 @@ pub(crate) struct Sheet {
     pub closed: Spans,
     /// The names at the heights, and those above whose skips reach into them.
     pub names: BTreeMap<Height, Name>,
+    /// Heights that the member has pruned with a proof, if the requests asked for those.
+    pub proven: Spans,
+    /// Each page's heights and floor.
+    floors: Vec<(Span, Height)>,
+}
+
+impl Sheet {
+    /// The floor as of the pages for these heights. The member may have pruned them before it wrote another page.
+    pub fn floor_at(&self, heights: Span) -> Height {
+        let overlaps = |page: &Span| page.start() <= heights.end() && heights.start() <= page.end();
+        let floors = self.floors.iter().filter(|(page, _)| overlaps(page));
+        floors.map(|&(_, floor)| floor).max().unwrap_or(self.floor)
+    }
 }
 
 /// How far a member has got with its answer.
@@ -165,6 +178,8 @@ impl Progress {
         let ((bottom, top), sheet) = (page.heights.clone().into_inner(), &mut self.sheet);
         (sheet.post, sheet.floor) = (page.post, sheet.floor.max(page.floor));
         sheet.closed.extend(page.closed.iter().cloned());
+        sheet.proven.extend(page.proven.iter().cloned());
+        sheet.floors.push((page.heights.clone(), page.floor));
         sheet.names.extend(page.names.iter().map(|&name| (name.height, name)));
         if bottom > lowest {
             let highest = page.names.iter().map(|name| name.height).find(|&height| height <= top);
@@ -177,6 +192,7 @@ impl Progress {
         if self.pages == MAX_PAGES {
             let rest = self.owed.drain(..).chain(self.unasked.drain(..));
             sheet.floor = rest.map(|heights| *heights.end()).fold(sheet.floor, Height::max);
+            sheet.floors = vec![(Height::ZERO..=Height::MAX, sheet.floor)];
         }
     }
 }

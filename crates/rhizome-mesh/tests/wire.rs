@@ -154,14 +154,21 @@ fn epoch_vectors() -> Vec<(&'static str, Vec<u8>)> {
         is_held,
     };
     let (stamp, heights) = (9, Height(2)..=Height(8));
-    let request = NamesRequest { stamp, heights: heights.clone(), is_second_hand: true, room: 4 };
+    let request = NamesRequest {
+        stamp,
+        heights: heights.clone(),
+        is_second_hand: true,
+        wants_proven: true,
+        room: 4,
+    };
     let (closed, names) = (vec![Height(3)..=Height(4)], vec![name(9, 7, true), name(7, 6, false)]);
+    let (floor, proven) = (Height(2), vec![Height(2)..=Height(2)]);
     written([
         ("roll-call", Frame::RollCall),
         ("post", Frame::Post(post)),
         ("epoch-page", Frame::EpochPage { epoch, page: 1, bytes: &[0xee; 4] }),
         ("names-request", Frame::NamesRequest(request)),
-        ("names", Frame::Names(Names { stamp, post, floor: Height(1), heights, closed, names })),
+        ("names", Frame::Names(Names { stamp, post, floor, heights, closed, proven, names })),
     ])
 }
 
@@ -190,7 +197,7 @@ fn frames_change_only_with_the_version() {
     let frames: Vec<u8> =
         vectors().into_iter().chain(epoch_vectors()).flat_map(|(_, bytes)| bytes).collect();
     let hash = blake3::hash(&frames).to_hex();
-    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (10, "f11ab6bbc7f1842b"));
+    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (11, "0643eb60268a9990"));
 }
 
 #[test]

@@ -183,9 +183,7 @@ fn a_sparse_chain_has_no_gap_under_loss_with_small_windows_and_a_member_down() {
     assert_eq!(Vec::from_iter(net.nodes.iter().flat_map(|node| node.disk.gaps.clone())), []);
 }
 
-/// Open: see `journal/bugs/fast-sparse-chain-gives-needless-gaps.md`.
 #[test]
-#[should_panic(expected = "gaps between blocks that it has")]
 fn a_node_that_returns_to_a_fast_sparse_chain_reports_no_skipped_height() {
     let mut net = Net::new(8, roster(members(8, 1), TURNS));
     net.nodes.iter_mut().for_each(|node| node.delay_ms = 50);
@@ -202,8 +200,8 @@ fn a_node_that_returns_to_a_fast_sparse_chain_reports_no_skipped_height() {
     assert_eq!(needless.count(), 0, "gaps between blocks that it has: {gaps:?}");
 }
 
-#[test]
-fn a_node_that_has_lost_its_proofs_reports_gaps_only_where_it_cannot_ask_again() {
+/// Node 7 returns without its proofs. Gives the floor of the others then, and the gaps that it reports.
+fn return_without_proofs(have_others_restarted: bool) -> (u64, Vec<(u64, u64)>) {
     let mut net = Net::new(8, roster(members(8, 1), TURNS));
     net.start_all();
     chain(&mut net, (1..200).step_by(2), 50, &[]);
@@ -211,12 +209,21 @@ fn a_node_that_has_lost_its_proofs_reports_gaps_only_where_it_cannot_ask_again()
     net.nodes[7].disk.skips = Bytes::new();
     chain(&mut net, (201..300).step_by(2), 50, &[]);
     net.run(5000);
+    if have_others_restarted {
+        restart(&mut net, 1..7);
+    }
     let pruned = net.nodes[1].disk.floor;
     net.start(7);
     net.run(5000);
     chain(&mut net, (301..500).step_by(2), 50, &[]);
-    let expected = Vec::from_iter((2..=pruned).step_by(2).map(|height| (height, height)));
-    assert_eq!((pruned, &net.nodes[7].disk.gaps), (44, &expected));
+    (pruned, net.nodes[7].disk.gaps.clone())
+}
+
+#[test]
+fn a_node_that_has_lost_its_proofs_reports_gaps_only_where_it_cannot_ask_again() {
+    assert_eq!(return_without_proofs(false), (44, Vec::new()));
+    let forgotten = Vec::from_iter((2..=44).step_by(2).map(|height| (height, height)));
+    assert_eq!(return_without_proofs(true), (44, forgotten));
 }
 
 #[test]

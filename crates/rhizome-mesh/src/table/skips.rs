@@ -17,6 +17,7 @@ use bytes::{Buf, BufMut, Bytes};
 use rhizome_link::Time;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::Height;
+use rhizome_wire::spans::{Span, Spans};
 
 /// How long a full table waits for a proof before it reports a skip as a gap.
 const WAIT: Duration = Duration::from_secs(5);
@@ -43,6 +44,8 @@ pub(super) struct Skips {
     waivers: BTreeMap<Height, Height>,
     /// By a block's height. A skip that no survey has covered has none.
     proofs: BTreeMap<Height, Proof>,
+    /// The newest heights that the floor has passed with a proof. A node that catches up asks about those late.
+    pruned: Spans,
     /// The block whose skip holds the watermark back.
     awaited: Option<Height>,
     full_since: Option<Time>,
@@ -119,6 +122,15 @@ impl Skips {
     pub fn wait(&mut self, now: Time, height: Height) -> bool {
         self.awaited = Some(height);
         self.full_since.is_none_or(|since| now - since < WAIT)
+    }
+
+    /// Records that the floor passes these proven heights.
+    pub fn pass(&mut self, heights: Span) {
+        self.pruned.insert(heights);
+    }
+
+    pub fn pruned(&self) -> &Spans {
+        &self.pruned
     }
 
     /// Forgets the blocks that have been pruned.

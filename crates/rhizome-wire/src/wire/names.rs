@@ -8,7 +8,7 @@ use crate::names::{BlockHash, Height};
 use crate::spans::Span;
 
 /// The bytes that an answer with no spans and no names has beyond a request with no padding.
-const ANSWER_EXTRA: usize = Post::LEN + 8;
+const ANSWER_EXTRA: usize = Post::LEN + 8 + 1;
 /// The most bytes that two LEB128 numbers take, and so a span.
 const TWO_NUMBERS: usize = 20;
 /// The most bytes that a name takes.
@@ -27,6 +27,8 @@ pub struct NamesRequest {
     /// what it has promised. The receiver also names a rival where it has delivered no block of the height's own,
     /// but never as [held](Name::is_held).
     pub is_second_hand: bool,
+    /// The answer is to list the [proven](Names::proven) heights too.
+    pub wants_proven: bool,
     /// The bytes that the answer may spend on spans and names. The request is padded, so that it is no
     /// shorter than the answer.
     pub room: usize,
@@ -58,6 +60,9 @@ pub struct Names {
     pub heights: Span,
     /// Those of the heights that the sender has closed, highest first.
     pub closed: Vec<Span>,
+    /// Those of the heights, up to the floor, that the sender pruned with a proof that no block can be confirmed
+    /// there. Highest first, and only [on request](NamesRequest::wants_proven).
+    pub proven: Vec<Span>,
     /// The names at the heights, highest first. Up to two from above come before them, if their skips reach into
     /// the heights: the nearest, and the one that reaches lowest.
     pub names: Vec<Name>,
@@ -73,7 +78,7 @@ impl NamesRequest {
     pub fn new(stamp: u64, heights: Span) -> NamesRequest {
         let more = heights.end().0.saturating_sub(heights.start().0).min(Self::MAX_ROOM as u64);
         let room = (Self::MIN_ROOM + more as usize * MAX_NAME_LEN).min(Self::MAX_ROOM);
-        NamesRequest { stamp, heights, is_second_hand: false, room }
+        NamesRequest { stamp, heights, is_second_hand: false, wants_proven: false, room }
     }
 
     /// The answer of a node that has these `closed` heights and `names`, both highest first and neither limited
@@ -113,21 +118,42 @@ impl NamesRequest {
             floor,
             heights: lowest..=top,
             closed,
+            proven: Vec::new(),
             names: fitting,
         })
     }
 
+    /// Adds the `proven` heights, highest first, to this request's answer if they are wanted. The answer then
+    /// ends above the first span that does not fit.
+    pub fn add_proven(&self, page: &mut Names, proven: impl Iterator<Item = Span>) {
+        if !self.wants_proven {
+            return;
+        }
+        let (mut asked, mut said) = (Vec::new(), Vec::new());
+        NamesRequest { room: self.room.min(Self::MAX_ROOM), ..self.clone() }.write(&mut asked);
+        page.write(&mut said);
+        let (bottom, top) = page.heights.clone().into_inner();
+        let all = Vec::from_iter(within(proven, bottom, top.min(page.floor)));
+        page.proven = spans::fitting(all.iter().cloned(), asked.len() - said.len()).0;
+        if let Some(left_out) = all.get(page.proven.len()) {
+            let lowest = left_out.end().plus(1);
+            page.heights = lowest..=top;
+            page.closed = within(page.closed.drain(..), lowest, top).collect();
+        }
+    }
+
     pub(super) fn parse(rest: &mut &[u8]) -> Result<NamesRequest, Malformed> {
         let (stamp, heights) = (rest.try_get_u64()?, take_heights(rest)?);
-        let is_second_hand = rest.try_get_u8()? & 1 != 0;
+        let flags = rest.try_get_u8()?;
+        let (is_second_hand, wants_proven) = (flags & 1 != 0, flags & 2 != 0);
         let room = std::mem::take(rest).len().checked_sub(ANSWER_EXTRA).ok_or(Malformed)?;
-        Ok(NamesRequest { stamp, heights, is_second_hand, room })
+        Ok(NamesRequest { stamp, heights, is_second_hand, wants_proven, room })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_u64(self.stamp);
         put_heights(out, &self.heights);
-        out.put_u8(self.is_second_hand.into());
+        out.put_u8(u8::from(self.is_second_hand) | u8::from(self.wants_proven) << 1);
         out.put_bytes(0, ANSWER_EXTRA + self.room);
     }
 }
@@ -153,18 +179,19 @@ impl Names {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<Names, Malformed> {
         let (stamp, heights) = (rest.try_get_u64()?, take_heights(rest)?);
         let (post, floor) = (Post::parse(rest)?, Height(rest.try_get_u64()?));
-        let (closed, mut names) = (spans::parse(rest)?, Vec::new());
+        let (closed, proven, mut names) = (spans::parse(rest)?, spans::parse(rest)?, Vec::new());
         while !rest.is_empty() {
             names.push(Name::parse(rest, names.last()).ok_or(Malformed)?);
         }
         let is_stray = |span: &Span| span.start() < heights.start() || span.end() > heights.end();
-        if closed.iter().any(is_stray)
+        if closed.iter().chain(&proven).any(is_stray)
+            || proven.first().is_some_and(|highest| *highest.end() > floor)
             || names.last().is_some_and(|lowest| lowest.height < *heights.start())
             || names.get(MAX_ABOVE).is_some_and(|name| name.height > *heights.end())
         {
             return Err(Malformed);
         }
-        Ok(Names { stamp, post, floor, heights, closed, names })
+        Ok(Names { stamp, post, floor, heights, closed, proven, names })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
@@ -173,6 +200,7 @@ impl Names {
         self.post.write(out);
         out.put_u64(self.floor.0);
         spans::write(&self.closed, out);
+        spans::write(&self.proven, out);
         let mut above = None;
         for name in &self.names {
             for number in name.numbers(above.replace(name)) {
