@@ -99,7 +99,7 @@ impl<B: LabBackend> Player<B> {
             Self::Node(mesh) => mesh,
             Self::Peer(peer) => return peer.poll_transmit(now, out),
         };
-        let (mut transmit, mut kind) = (mesh.poll_overlay(now, out), Kind::Link);
+        let (mut transmit, mut kind) = (mesh.poll_overlay(now, out), Kind::of_link(out));
         while transmit.is_none() {
             let run = mesh.poll_outgoing(now)?;
             if run.class == Class::Bulk
