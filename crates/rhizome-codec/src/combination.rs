@@ -18,9 +18,6 @@ const FEW_BITS: u8 = 8;
 /// When a source uses them, having no earlier growth to fear.
 const FEW_PIECES: RangeInclusive<usize> = 2..=12;
 
-/// The most that the magnitudes of a combination's multipliers add up to.
-pub(crate) const MAX_WEIGHT: usize = 4 * *FEW_PIECES.end();
-
 type Multipliers = [i16; GENERATION_PIECES];
 
 /// How much of each row to take, and the coefficients that result.
@@ -74,6 +71,12 @@ impl Combination {
     #[inline]
     pub fn rows_combined(&self) -> u32 {
         self.multipliers.iter().map(|&multiplier| u32::from(multiplier != 0)).sum()
+    }
+
+    /// Whether the multipliers are in their range.
+    #[inline]
+    pub(crate) fn is_small(&self) -> bool {
+        self.multipliers.iter().fold(0, |most, by| by.unsigned_abs().max(most)) <= 4
     }
 
     /// Starts from the row `first`, and takes in each other drawn row that fits with either sign.

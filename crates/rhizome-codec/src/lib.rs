@@ -71,6 +71,7 @@ mod payloads;
 mod piece;
 mod rank;
 mod recode;
+mod row;
 mod source;
 mod verify;
 

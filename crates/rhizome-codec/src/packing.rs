@@ -4,8 +4,7 @@
 //! whole payload would be slow. Instead its last few bytes are cut off, and ride in the three top
 //! bits that the first elements leave empty.
 
-use std::sync::Arc;
-
+use crate::MAX_WIDTH;
 use crate::field::{self, ELEMENT_BYTES, Element};
 
 /// This many elements carry [`CARRIED`] bytes between them.
@@ -18,12 +17,26 @@ pub const fn payload_len(width: usize) -> usize {
     plain - CARRIED * (plain / (CARRIERS * ELEMENT_BYTES + CARRIED))
 }
 
+/// A payload's last elements: those that lose any bytes.
+pub(crate) type Tail = [[u8; ELEMENT_BYTES]; MAX_WIDTH - payload_len(MAX_WIDTH) / ELEMENT_BYTES];
+
 /// Packs elements of 32 bytes, each below 2^253, into [`payload_len`] bytes.
 pub(crate) fn pack(plain: &[u8], packed: &mut [u8]) {
-    let (kept, cut) = plain.split_at(packed.len());
-    packed.copy_from_slice(kept);
-    let groups = packed.as_chunks_mut::<ELEMENT_BYTES>().0.chunks_mut(CARRIERS);
-    for (carriers, &[a, b, c]) in groups.zip(cut.as_chunks::<CARRIED>().0) {
+    let (whole, last) = plain.split_at(packed.len() / ELEMENT_BYTES * ELEMENT_BYTES);
+    let mut tail = Tail::default();
+    packed[..whole.len()].copy_from_slice(whole);
+    tail.as_flattened_mut()[..last.len()].copy_from_slice(last);
+    carry(packed, &tail, plain.len() / ELEMENT_BYTES);
+}
+
+/// Finishes a payload that has all its elements in place but the `tail`.
+#[inline]
+pub(crate) fn carry(packed: &mut [u8], tail: &Tail, width: usize) {
+    let (whole, part) = packed.as_chunks_mut::<ELEMENT_BYTES>();
+    let (kept, cut) = tail[..width - whole.len()].as_flattened().split_at(part.len());
+    part.copy_from_slice(kept);
+    let groups = whole.as_chunks_mut::<CARRIERS>().0;
+    for (carriers, &[a, b, c]) in groups.iter_mut().zip(cut.as_chunks::<CARRIED>().0) {
         let bits = u32::from_le_bytes([a, b, c, 0]);
         for (place, [.., top]) in carriers.iter_mut().enumerate() {
             *top |= ((bits >> (3 * place)) as u8) << 5;
@@ -31,30 +44,36 @@ pub(crate) fn pack(plain: &[u8], packed: &mut [u8]) {
     }
 }
 
-/// The elements in [`payload_len`] bytes. They may not be canonical.
-pub(crate) fn unpack(packed: &[u8], width: usize) -> Arc<[Element]> {
-    let (whole, part) = packed.as_chunks();
-    let mut broken = [0; ELEMENT_BYTES];
-    broken[..part.len()].copy_from_slice(part);
-    let element = |index: usize| match whole.get(index) {
-        Some(bytes) => field::from_bytes(bytes),
-        None if index == whole.len() => field::from_bytes(&broken),
-        None => Element::default(),
-    };
-    let mut shared: Arc<[Element]> = (0..width).map(element).collect();
+/// Overwrites the `elements` with those in [`payload_len`] bytes. Says whether all are below 2^252,
+/// as nearly every element is. Otherwise they may not be canonical.
+#[inline]
+pub(crate) fn unpack(packed: &[u8], elements: &mut [Element]) -> bool {
+    let (whole, part) = packed.as_chunks::<ELEMENT_BYTES>();
+    let mut tail = Tail::default();
+    let tail = &mut tail[..elements.len() - whole.len()];
+    let (kept, cut) = tail.as_flattened_mut().split_at_mut(part.len());
+    kept.copy_from_slice(part);
 
-    let elements = Arc::make_mut(&mut shared);
-    for (group, start) in (packed.len()..width * ELEMENT_BYTES).step_by(CARRIED).enumerate() {
+    // The elements are only written. To read one back would be to wait for its cache line.
+    let (cut, mut tops) = (cut.as_chunks_mut::<CARRIED>().0, 0);
+    let (carriers, others) = whole.split_at(cut.len() * CARRIERS);
+    let (first, rest) = elements.split_at_mut(carriers.len());
+    let groups = carriers.as_chunks::<CARRIERS>().0.iter().zip(first.as_chunks_mut::<CARRIERS>().0);
+    for ((carriers, elements), cut) in groups.zip(cut) {
         let mut bits = 0;
-        for (place, [.., top]) in elements[group * CARRIERS..][..CARRIERS].iter_mut().enumerate() {
-            bits |= *top >> 61 << (3 * place);
-            *top &= u64::MAX >> 3;
+        for (place, (bytes, element)) in carriers.iter().zip(elements).enumerate() {
+            let [a, b, c, loaded] = field::from_bytes(bytes);
+            let top = loaded & u64::MAX >> 3;
+            bits |= loaded >> 61 << (3 * place);
+            (*element, tops) = ([a, b, c, top], tops | top);
         }
-        for (at, byte) in (start..start + CARRIED).zip(bits.to_le_bytes()) {
-            elements.as_flattened_mut()[at / 8] |= u64::from(byte) << (at % 8 * 8);
-        }
+        cut.copy_from_slice(&bits.to_le_bytes()[..CARRIED]);
     }
-    shared
+    for (bytes, element) in others.iter().chain(&*tail).zip(rest) {
+        let words = field::from_bytes(bytes);
+        (*element, tops) = (words, tops | words[3]);
+    }
+    tops < field::ORDER[3]
 }
 
 /// Lets `edit` change a packed payload as elements of 32 little-endian bytes, for tests and attacks.
@@ -63,7 +82,9 @@ pub(crate) fn unpack(packed: &[u8], width: usize) -> Arc<[Element]> {
 /// Unless the payload has [`payload_len`] bytes.
 pub fn edit_payload(payload: &mut [u8], width: usize, edit: impl FnOnce(&mut [[u8; 32]])) {
     assert_eq!(payload.len(), payload_len(width), "a payload of another width");
-    let mut plain: Vec<_> = unpack(payload, width).iter().map(field::to_bytes).collect();
+    let mut elements = vec![Element::default(); width];
+    unpack(payload, &mut elements);
+    let mut plain: Vec<_> = elements.iter().map(field::to_bytes).collect();
     edit(&mut plain);
     pack(plain.as_flattened(), payload);
 }
@@ -86,7 +107,9 @@ mod tests {
                 let plain: Vec<_> = elements.iter().flat_map(field::to_bytes).collect();
                 let mut packed = vec![0; payload_len(width)];
                 pack(&plain, &mut packed);
-                assert_eq!(*unpack(&packed, width), elements, "width {width}");
+                let mut unpacked = vec![rng.random::<Element>(); width];
+                unpack(&packed, &mut unpacked);
+                assert_eq!(unpacked, elements, "width {width}");
             }
         }
     }

@@ -1,21 +1,15 @@
 //! A coded piece that nobody has checked yet, and its wire form.
 
-use std::sync::Arc;
-
-use crate::field::{self, Element};
+use crate::field;
 use crate::packing::{pack, payload_len, unpack};
+use crate::row::PooledRow;
 use crate::{Coefficients, Combination, MAX_WIDTH, ParseError};
 
 /// Coefficients, and a payload that claims to be that combination of a generation's source pieces.
 ///
 /// On the wire it is the packed [`Coefficients`], then [`payload_len`] bytes of elements.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Piece {
-    pub(crate) coefficients: Coefficients,
-    /// How many source pieces its generation has.
-    pub(crate) pieces: usize,
-    pub(crate) payload: Arc<[Element]>,
-}
+pub struct Piece(pub(crate) PooledRow);
 
 impl Piece {
     /// Reads a piece of a generation of that shape. The bytes must hold nothing else.
@@ -27,16 +21,17 @@ impl Piece {
         if rest.len() != payload_len(width) {
             return Err(ParseError::Length);
         }
-        let payload = unpack(rest, width);
-        if !payload.iter().all(field::is_canonical) {
+        let mut row = PooledRow::new(coefficients, pieces, width);
+        let are_small = unpack(rest, &mut row.payload);
+        if !are_small && !row.payload.iter().all(field::is_canonical) {
             return Err(ParseError::NonCanonicalElement);
         }
-        Ok(Self { coefficients, pieces, payload })
+        Ok(Self(row))
     }
 
     /// The combination that it claims to be.
     pub fn coefficients(&self) -> &Coefficients {
-        &self.coefficients
+        &self.0.coefficients
     }
 
     /// How many bytes [`write`](Self::write) appends for a piece of that shape.
@@ -50,10 +45,10 @@ impl Piece {
     /// # Panics
     /// If `bits` is below [`Coefficients::bits`] or above 16.
     pub fn write(&self, bits: u8, out: &mut Vec<u8>) {
-        self.coefficients.write(self.pieces, bits, out);
+        self.0.coefficients.write(self.0.pieces, bits, out);
         let start = out.len();
-        out.resize(start + payload_len(self.payload.len()), 0);
-        let plain: Vec<_> = self.payload.iter().map(field::to_bytes).collect();
+        out.resize(start + payload_len(self.0.payload.len()), 0);
+        let plain: Vec<_> = self.0.payload.iter().map(field::to_bytes).collect();
         pack(plain.as_flattened(), &mut out[start..]);
     }
 
@@ -66,7 +61,8 @@ impl Piece {
     ) -> Self {
         let mut bytes = vec![0; payload_len(width)];
         write(&mut bytes);
-        let payload = unpack(&bytes, width);
-        Self { coefficients: combination.coefficients, pieces, payload }
+        let mut row = PooledRow::new(combination.coefficients, pieces, width);
+        unpack(&bytes, &mut row.payload);
+        Self(row)
     }
 }

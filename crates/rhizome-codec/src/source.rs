@@ -5,11 +5,12 @@ use rand::Rng;
 use crate::field::{self, Element};
 use crate::geometry::piece_capacity;
 use crate::kernel::{Lines, prefetch};
+use crate::row::PooledRow;
 use crate::{Coefficients, Combination, GENERATION_PIECES, MAX_WIDTH, Piece, payloads};
 
 /// Whole bytes in an element. The piece's last bytes fill the four bits above them, two elements
 /// to a byte, so that packing is a copy and not a shift.
-const WHOLE_BYTES: usize = 31;
+pub(crate) const WHOLE_BYTES: usize = 31;
 
 /// The source pieces of one generation: what the producer starts from and a decode arrives at.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,18 +53,17 @@ impl Source {
         combinations: &[Combination],
         payloads: &mut [&mut [u8]],
     ) {
-        let load = |lines: &mut Lines| {
-            for_each_row(bytes, pieces, width, |line, row| lines.load(line, row))
-        };
+        assert_fits(bytes, pieces, width);
+        let load = |lines: &mut Lines| lines.load_source(bytes, pieces, width);
         payloads::write(width, load, combinations, payloads);
     }
 
     /// Each source piece, uncoded. If all of them verify, so does every combination.
     pub fn systematic(&self) -> impl Iterator<Item = Piece> {
-        self.rows().enumerate().map(|(index, row)| Piece {
-            coefficients: Coefficients::unit(index),
-            pieces: self.pieces(),
-            payload: row.into(),
+        self.rows().enumerate().map(|(index, elements)| {
+            let mut row = PooledRow::new(Coefficients::unit(index), self.pieces(), self.width);
+            row.payload.copy_from_slice(elements);
+            Piece(row)
         })
     }
 
@@ -72,9 +72,25 @@ impl Source {
     /// This clears a surplus piece without curve arithmetic. A mismatch alone blames nobody, as the
     /// producer can make pieces that differ and yet [`verify`](crate::verify).
     pub fn matches(&self, piece: &Piece) -> bool {
-        piece.pieces == self.pieces()
-            && field::small_sum(piece.coefficients.as_array(), &self.elements, self.width)
-                == *piece.payload
+        piece.0.pieces == self.pieces()
+            && field::small_sum(piece.coefficients().as_array(), &self.elements, self.width)
+                == *piece.0.payload
+    }
+
+    /// Like [`matches`](Self::matches), but straight from the generation's bytes, and several times
+    /// as fast. Gives nothing unless the piece's coefficients are as small as a source's own.
+    ///
+    /// # Panics
+    /// If the bytes do not fit a generation of the piece's shape.
+    pub fn bytes_match(bytes: &[u8], piece: &Piece) -> Option<bool> {
+        let (coefficients, pieces, width) =
+            (piece.0.coefficients, piece.0.pieces, piece.0.payload.len());
+        let combination = Combination { multipliers: *coefficients.as_array(), coefficients };
+        let write =
+            |out: &mut [u8]| Self::write_payloads(bytes, pieces, width, &[combination], &mut [out]);
+        combination
+            .is_small()
+            .then(|| Piece::combined(&combination, pieces, width, write) == *piece)
     }
 
     /// How many source pieces there are.
@@ -108,16 +124,19 @@ pub(crate) fn pack(row: &[Element], piece: &mut [u8]) -> bool {
     stray == 0 && odd.iter().all(|last| top(last) == 0)
 }
 
+fn assert_fits(bytes: &[u8], pieces: usize, width: usize) {
+    assert!((1..=GENERATION_PIECES).contains(&pieces) && (1..=MAX_WIDTH).contains(&width));
+    assert!(bytes.len() <= pieces * piece_capacity(width), "the bytes must fit the generation");
+}
+
 fn for_each_row(
     bytes: &[u8],
     pieces: usize,
     width: usize,
     mut visit: impl FnMut(usize, &[Element]),
 ) {
-    assert!((1..=GENERATION_PIECES).contains(&pieces) && (1..=MAX_WIDTH).contains(&width));
+    assert_fits(bytes, pieces, width);
     let capacity = piece_capacity(width);
-    assert!(bytes.len() <= pieces * capacity, "the bytes must fit the generation");
-
     let mut row = vec![Element::default(); width];
     for (index, piece) in
         bytes.chunks(capacity).chain(std::iter::repeat(&[][..])).take(pieces).enumerate()
@@ -145,4 +164,47 @@ fn unpack(piece: &[u8], row: &mut [Element]) {
         *pair = [element(first, tops & 0xf), element(second, tops >> 4)];
     }
     odd.iter_mut().zip(odd_low).for_each(|(last, low)| *last = element(low, 0));
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::{Kernel, payload_len};
+
+    #[test]
+    fn runs_straight_from_the_bytes_are_true_at_every_width_with_every_kernel() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        for (width, kernel) in
+            (1..=MAX_WIDTH).flat_map(|width| Kernel::available().map(move |kernel| (width, kernel)))
+        {
+            kernel.select();
+            let (pieces, capacity) =
+                (rng.random_range(1..=GENERATION_PIECES), piece_capacity(width));
+            let padding = if rng.random() { rng.random_range(0..capacity) } else { 0 };
+            let mut bytes = vec![0; pieces * capacity - padding];
+            rng.fill_bytes(&mut bytes);
+            let drawn: Vec<_> = (0..30).map(|_| Combination::of_source(pieces, rng)).collect();
+            let mut run = vec![0xff; drawn.len() * payload_len(width)];
+            let mut payloads: Vec<_> = run.chunks_mut(payload_len(width)).collect();
+            Source::write_payloads(&bytes, pieces, width, &drawn, &mut payloads);
+
+            let source = Source::from_bytes(&bytes, pieces, width);
+            for (combination, payload) in drawn.iter().zip(payloads) {
+                let mut wire = Vec::new();
+                combination.coefficients.write(pieces, 4, &mut wire);
+                wire.extend_from_slice(payload);
+                let piece = Piece::parse(&wire, pieces, width).expect("a canonical piece");
+                assert!(source.matches(&piece), "width {width}, {kernel:?}");
+                assert_eq!(Source::bytes_match(&bytes, &piece), Some(true));
+                wire[Coefficients::encoded_len(pieces, 4) + rng.random_range(0..payload.len())] ^=
+                    1;
+                if let Ok(altered) = Piece::parse(&wire, pieces, width) {
+                    assert_eq!(Source::bytes_match(&bytes, &altered), Some(false));
+                }
+            }
+        }
+    }
 }

@@ -9,6 +9,7 @@ use rand::CryptoRng;
 
 use crate::field::Element;
 use crate::kernel::weighted_sum;
+use crate::row::PooledRow;
 use crate::{Coefficients, Commitments, GENERATION_PIECES, Generators, Piece, multiscalar};
 
 /// A batch with an invalid piece passes with probability at most 2^-40. A sender gets one try: it
@@ -40,9 +41,9 @@ pub enum Verdict {
     Dropped,
 }
 
-/// A piece that passed the check. Only [`verify`] makes one. Clones share the payload.
+/// A piece that passed the check. Only [`verify`] makes one.
 #[derive(Clone, Debug)]
-pub struct VerifiedPiece(Piece);
+pub struct VerifiedPiece(PooledRow);
 
 impl VerifiedPiece {
     /// The combination of source pieces that it is.
@@ -84,7 +85,7 @@ pub fn verify(
         .iter()
         .find(|&&(sender, _)| sender == claim.sender)
     {
-        None => Verdict::Valid(VerifiedPiece(claim.piece)),
+        None => Verdict::Valid(VerifiedPiece(claim.piece.0)),
         Some(&(_, proof)) if proof == position => Verdict::Invalid,
         Some(_) => Verdict::Dropped,
     };
@@ -139,13 +140,13 @@ impl<'a> Equation<'a> {
         let mut payloads = Vec::with_capacity(batch.len());
         let mut width = 0;
         for (_, Claim { commitments, piece, .. }) in batch {
-            if piece.pieces != commitments.len() || piece.payload.len() > generators.width() {
+            if piece.0.pieces != commitments.len() || piece.0.payload.len() > generators.width() {
                 return None;
             }
             // Never zero, so that the check of a single piece is exact.
             let weight = (rng.next_u64() >> (64 - WEIGHT_BITS)) as i64 + 1;
-            payloads.push((weight, &*piece.payload));
-            width = width.max(piece.payload.len());
+            payloads.push((weight, &*piece.0.payload));
+            width = width.max(piece.0.payload.len());
 
             let known = generations.iter().rposition(|(known, _)| ptr::eq(*known, *commitments));
             let generation = known.unwrap_or_else(|| {
@@ -153,7 +154,7 @@ impl<'a> Equation<'a> {
                 generations.len() - 1
             });
             for (sum, &value) in
-                generations[generation].1.iter_mut().zip(piece.coefficients.as_array())
+                generations[generation].1.iter_mut().zip(piece.coefficients().as_array())
             {
                 *sum += i128::from(weight * i64::from(value));
             }

@@ -1,8 +1,19 @@
 //! Moving rows into [`Lines`] and out again, and their sums and negations, a vector at a time.
 
 use super::limbs::{LANES, LIMB_BITS, LIMB_MASK, LINES, Lines, ORDER, Vector};
+use super::prefetch;
 use super::words::{Words, with_words};
+use crate::Combination;
 use crate::field::{self, ELEMENT_BYTES, Element};
+use crate::geometry::piece_capacity;
+use crate::packing::Tail;
+use crate::source::WHOLE_BYTES;
+
+/// How far ahead a generation's bytes are fetched.
+const AHEAD_BYTES: usize = 2048;
+
+/// The lines to add and the lines to subtract, a bit for each. A line that is taken `n` times is in the first `n` pairs.
+type Terms = [[u32; 2]; 4];
 
 impl Lines {
     /// Fills a line from its start.
@@ -15,6 +26,35 @@ impl Lines {
             let elements = whole.get(index).unwrap_or(&last);
             for lane in (0..LANES).step_by(W::COUNT) {
                 Numbers::<W>::from_elements(&elements[lane..]).store(&mut strip[line], lane);
+            }
+        });
+    }
+
+    /// Fills a line from each source piece in a generation's bytes, which count as padded with zeros.
+    /// Positions past `width` end up with any numbers below 2^252.
+    pub(crate) fn load_source(&mut self, bytes: &[u8], pieces: usize, width: usize) {
+        let (capacity, strips) = (piece_capacity(width), &mut self.0[..width.div_ceil(LANES)]);
+        // A piece's last strip is read whole, and so reaches into the next piece.
+        let (reach, mut padded) = (capacity + LANES * ELEMENT_BYTES, Vec::new());
+        with_words!(W => for line in 0..pieces {
+            let mut piece = bytes.get(line * capacity..).unwrap_or_default();
+            if piece.len() < reach {
+                padded.clear();
+                padded.resize(reach, 0);
+                padded[..piece.len()].copy_from_slice(piece);
+                piece = &padded;
+            }
+            for (strip, start) in strips.iter_mut().zip((0..).step_by(LANES)) {
+                let whole = &piece[WHOLE_BYTES * start..];
+                prefetch(whole.get(AHEAD_BYTES..AHEAD_BYTES + LANES * WHOLE_BYTES).unwrap_or_default());
+                let whole = &whole[..=LANES * WHOLE_BYTES];
+                let nibbles = u32::from_le_bytes(piece[WHOLE_BYTES * width + start / 2..].as_chunks().0[0]);
+                // The last element of an odd width has no nibble.
+                let nibbles = u64::from(nibbles) & !(u64::MAX << (4 * (width / 2 * 2 - start).min(LANES)));
+                for lane in (0..LANES).step_by(W::COUNT) {
+                    let numbers = Numbers::<W>::from_source(&whole[WHOLE_BYTES * lane..], nibbles, lane);
+                    numbers.store(&mut strip[line], lane);
+                }
             }
         });
     }
@@ -33,24 +73,39 @@ impl Lines {
         rest.copy_from_slice(&last[..rest.len()]);
     }
 
-    /// For each pair of lists, writes the sum of the first list's lines less that of the second's,
-    /// as the first `width` positions go on the wire. Limbs have room for a thousand terms.
-    pub(crate) fn write_signed_sums(
+    /// Writes the first `width` elements of up to `N` combinations of the lines. Those that a payload
+    /// has no room for go to its tail.
+    pub(crate) fn write_combinations<const N: usize>(
         &self,
-        terms: &[[&[u8]; 2]],
+        combinations: &[Combination],
         width: usize,
-        outs: &mut [&mut [u8]],
+        payloads: &mut [&mut [u8]],
+        tails: &mut [Tail; N],
     ) {
-        // A strip fits the nearest cache, and the whole does not.
-        with_words!(W => for start in (0..width).step_by(W::COUNT) {
-            let (strip, lane) = (&self.0[start / LANES], start % LANES / W::COUNT * W::COUNT);
-            for (&terms, out) in terms.iter().zip(&mut *outs) {
-                let mut elements = [[0; 4]; W::COUNT];
-                Numbers::<W>::signed_sum(strip, lane, terms).to_elements(&mut elements);
-                let places = out[start * ELEMENT_BYTES..].as_chunks_mut().0;
-                for (index, element) in elements.iter().enumerate() {
-                    if let Some(place) = places.get_mut(index) {
-                        *place = field::to_bytes(element);
+        with_words!(W => {
+            let mut terms = [Terms::default(); N];
+            for (terms, combination) in terms.iter_mut().zip(combinations) {
+                *terms = terms_of(combination);
+            }
+            // A strip fits the nearest cache, and the whole does not.
+            for start in (0..width).step_by(W::COUNT) {
+                let (strip, lane) = (&self.0[start / LANES], start % LANES / W::COUNT * W::COUNT);
+                for ((terms, payload), tail) in terms.iter().zip(&mut *payloads).zip(&mut *tails) {
+                    let mut elements = [[0; 4]; W::COUNT];
+                    Numbers::<W>::signed_sum(strip, lane, terms).to_elements(&mut elements);
+                    let places = payload.as_chunks_mut().0;
+                    if let Some(places) = places.get_mut(start..start + W::COUNT) {
+                        let places = places.as_flattened_mut().as_chunks_mut().0;
+                        for (place, word) in places.iter_mut().zip(elements.as_flattened()) {
+                            *place = word.to_le_bytes();
+                        }
+                        continue;
+                    }
+                    for (index, element) in (start..width).zip(&elements) {
+                        match index.checked_sub(places.len()) {
+                            None => places[index] = field::to_bytes(element),
+                            Some(index) => tail[index] = field::to_bytes(element),
+                        }
                     }
                 }
             }
@@ -58,14 +113,29 @@ impl Lines {
     }
 }
 
+#[inline(always)]
+fn terms_of(combination: &Combination) -> Terms {
+    let mut terms = Terms::default();
+    for ([plus, minus], times) in terms.iter_mut().zip(0_i16..) {
+        for (line, &multiplier) in combination.multipliers.iter().enumerate() {
+            *plus |= u32::from(multiplier > times) << line;
+            *minus |= u32::from(multiplier < -times) << line;
+        }
+        if *plus | *minus == 0 {
+            break;
+        }
+    }
+    terms
+}
+
 impl Vector {
     /// The sum of the first `terms` lines of a strip, negated.
     #[cfg(target_arch = "x86_64")]
     pub(super) fn negated_sum(strip: &[Self; LINES], terms: usize) -> Self {
-        let (mut sum, lines) =
-            (Self::default(), std::array::from_fn::<_, LINES, _>(|line| line as u8));
+        let (mut sum, mut all) = (Self::default(), Terms::default());
+        all[0][1] = ((1_u64 << terms) - 1) as u32;
         with_words!(W => for lane in (0..LANES).step_by(W::COUNT) {
-            Numbers::<W>::signed_sum(strip, lane, [&[], &lines[..terms]]).store(&mut sum, lane);
+            Numbers::<W>::signed_sum(strip, lane, &all).store(&mut sum, lane);
         });
         sum
     }
@@ -90,7 +160,23 @@ impl<W: Words> Numbers<W> {
 
     #[inline(always)]
     fn from_elements(elements: &[Element]) -> Self {
-        let ([a, b, c, d], mask) = (W::load_elements(elements), W::splat(LIMB_MASK));
+        Self::from_words(W::load_elements(elements))
+    }
+
+    /// Joins elements' whole bytes with the `nibbles` of their strip, from this `lane` on.
+    #[inline(always)]
+    fn from_source(whole: &[u8], nibbles: u64, lane: usize) -> Self {
+        // A product moves each lane's own nibble to bit 28.
+        const SHIFTS: [u64; LANES] =
+            [1 << 28, 1 << 24, 1 << 20, 1 << 16, 1 << 12, 1 << 8, 1 << 4, 1];
+        let nibble = W::splat(nibbles).times(W::load(&SHIFTS[lane..])).and(W::splat(0xf << 28));
+        let [a, b, c, d] = W::load_spaced(whole, WHOLE_BYTES);
+        Self::from_words([a, b, c, d.and(W::splat(u64::MAX >> 8)).add(nibble.left(28))])
+    }
+
+    #[inline(always)]
+    fn from_words([a, b, c, d]: [W; 4]) -> Self {
+        let mask = W::splat(LIMB_MASK);
         Self([
             a.and(mask),
             a.right(52).add(b.left(12)).and(mask),
@@ -120,15 +206,22 @@ impl<W: Words> Numbers<W> {
 
     /// `Σ plus − Σ minus`, brought below 2ℓ.
     #[inline(always)]
-    fn signed_sum(strip: &[Vector; LINES], lane: usize, [plus, minus]: [&[u8]; 2]) -> Self {
+    fn signed_sum(strip: &[Vector; LINES], lane: usize, terms: &Terms) -> Self {
         let mut sum = [W::splat(0); 5];
-        for &line in plus {
-            let Self(term) = Self::load(&strip[usize::from(line) % LINES], lane);
-            unroll!(i in limbs { sum[i] = sum[i].add(term[i]) });
-        }
-        for &line in minus {
-            let Self(term) = Self::load(&strip[usize::from(line) % LINES], lane);
-            unroll!(i in limbs { sum[i] = sum[i].sub(term[i]) });
+        for &[mut plus, mut minus] in terms {
+            if plus | minus == 0 {
+                break;
+            }
+            while plus != 0 {
+                let Self(term) = Self::load(&strip[plus.trailing_zeros() as usize], lane);
+                unroll!(i in limbs { sum[i] = sum[i].add(term[i]) });
+                plus &= plus - 1;
+            }
+            while minus != 0 {
+                let Self(term) = Self::load(&strip[minus.trailing_zeros() as usize], lane);
+                unroll!(i in limbs { sum[i] = sum[i].sub(term[i]) });
+                minus &= minus - 1;
+            }
         }
         // The top limb tells how many times ℓ the sum is, to the nearest. One of them is left in.
         let excess = sum[4].sub(W::splat(1 << 43)).signed_right(44);

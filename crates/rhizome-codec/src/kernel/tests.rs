@@ -203,14 +203,20 @@ fn signed_sums_match_dalek() {
             let column = |rows: &[Scalar], j| rows.chunks(width).map(|row| row[j]).sum::<Scalar>();
             let expected: Vec<_> = (0..width).map(|j| column(plus, j) - column(minus, j)).collect();
             let all = elements(&values);
-            let numbers: Vec<u8> = (0..32).collect();
-            let terms = [&numbers[..added], &numbers[added..][..subtracted]];
+            let mut combination = crate::Combination::of_source(1, rng);
+            combination.multipliers[..added].fill(1);
+            combination.multipliers[added..][..subtracted].fill(-1);
             for kernel in Kernel::available() {
                 kernel.select();
                 let (mut lines, mut sum) = (Lines::default(), vec![0; 32 * width]);
                 lines.extend_to(width);
                 all.chunks(width).enumerate().for_each(|(line, row)| lines.load(line, row));
-                lines.write_signed_sums(&[terms], width, &mut [&mut sum]);
+                lines.write_combinations(
+                    &[combination],
+                    width,
+                    &mut [&mut sum],
+                    &mut [Default::default()],
+                );
                 assert!(
                     sum.into_iter().eq(expected.iter().flat_map(Scalar::to_bytes)),
                     "{kernel:?}"

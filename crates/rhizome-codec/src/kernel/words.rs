@@ -3,7 +3,7 @@
 #[cfg(target_arch = "x86_64")]
 use std::{arch::x86_64::*, mem::transmute};
 
-use crate::field::Element;
+use crate::field::{self, Element};
 
 /// Does the work with the [`Words`] of this thread's kernel. All that it calls must be
 /// `#[inline(always)]`.
@@ -46,6 +46,8 @@ pub(super) trait Words: Copy {
     fn load_elements(elements: &[Element]) -> [Self; 4];
     /// Writes the first `COUNT` elements.
     fn store_elements(words: [Self; 4], elements: &mut [Element]);
+    /// Reads `COUNT` elements that begin so many bytes apart.
+    fn load_spaced(bytes: &[u8], spacing: usize) -> [Self; 4];
 
     fn add(self, other: Self) -> Self;
     fn sub(self, other: Self) -> Self;
@@ -78,6 +80,7 @@ impl Words for u64 {
         store(self, values: &mut [u64]) = values[0] = self;
         load_elements(elements: &[Element]) -> [Self; 4] = elements[0];
         store_elements(words: [Self; 4], elements: &mut [Element]) = elements[0] = words;
+        load_spaced(bytes: &[u8], _spacing: usize) -> [Self; 4] = field::from_bytes(&bytes.as_chunks().0[0]);
         add(self, other: Self) -> Self = self.wrapping_add(other);
         sub(self, other: Self) -> Self = self.wrapping_sub(other);
         and(self, other: Self) -> Self = self & other;
@@ -104,6 +107,11 @@ pub(super) struct Avx2(__m256i);
 
 #[cfg(target_arch = "x86_64")]
 impl Avx2 {
+    #[inline(always)]
+    fn at(bytes: &[u8], start: usize) -> Self {
+        detected!(transmute::<[u8; 32], Self>(bytes[start..].as_chunks().0[0]))
+    }
+
     #[inline(always)]
     fn transpose([a, b, c, d]: [Self; 4]) -> [Self; 4] {
         detected!({
@@ -132,6 +140,11 @@ impl Words for Avx2 {
             Self::transpose(detected!(transmute::<[Element; 4], [Self; 4]>(elements.as_chunks().0[0])));
         store_elements(words: [Self; 4], elements: &mut [Element]) = elements.as_chunks_mut().0[0] =
             detected!(transmute::<[Self; 4], [Element; 4]>(Self::transpose(words)));
+        load_spaced(bytes: &[u8], spacing: usize) -> [Self; 4] = {
+            let mut elements = [Self::splat(0); 4];
+            unroll!(i in [0, 1, 2, 3] { elements[i] = Self::at(bytes, i * spacing) });
+            Self::transpose(elements)
+        };
         add(self, other: Self) -> Self = Self(detected!(_mm256_add_epi64(self.0, other.0)));
         sub(self, other: Self) -> Self = Self(detected!(_mm256_sub_epi64(self.0, other.0)));
         and(self, other: Self) -> Self = Self(detected!(_mm256_and_si256(self.0, other.0)));
@@ -182,6 +195,14 @@ impl Words for Avx512 {
         ));
         store_elements(words: [Self; 4], elements: &mut [Element]) = elements.as_chunks_mut().0[0] =
             detected!(transmute::<[Self; 4], [Element; 8]>(Self::shuffle(Self::shuffle(words))));
+        load_spaced(bytes: &[u8], spacing: usize) -> [Self; 4] = {
+            let mut pairs = [Self::splat(0); 4];
+            unroll!(i in [0, 1, 2, 3] {
+                let (low, high) = (Avx2::at(bytes, 2 * i * spacing), Avx2::at(bytes, (2 * i + 1) * spacing));
+                pairs[i] = Self(detected!(_mm512_inserti64x4::<1>(_mm512_castsi256_si512(low.0), high.0)));
+            });
+            Self::unshuffle(Self::unshuffle(pairs))
+        };
         add(self, other: Self) -> Self = Self(detected!(_mm512_add_epi64(self.0, other.0)));
         sub(self, other: Self) -> Self = Self(detected!(_mm512_sub_epi64(self.0, other.0)));
         and(self, other: Self) -> Self = Self(detected!(_mm512_and_si512(self.0, other.0)));

@@ -81,7 +81,7 @@ pub trait Backend: Signatures + Sized + 'static {
     /// A piece that has passed verification.
     type Verified: Clone + Send;
     /// The verified pieces of one generation.
-    type Recoder: Default + Send;
+    type Recoder: Clone + Default + Send + Sync;
 
     /// The length of the block that these bytes stand for.
     fn block_len(block: &Bytes) -> usize;

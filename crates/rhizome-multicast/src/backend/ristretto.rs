@@ -1,5 +1,7 @@
 //! The real arithmetic: the codec over ristretto255, BLAKE3 and Ed25519.
 
+use std::cell::OnceCell;
+
 use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use rand::{CryptoRng, Rng};
@@ -113,8 +115,11 @@ impl Backend for Ristretto {
     }
 
     fn explainer(chunk: &Bytes, shape: Shape) -> impl Fn(&Self::Piece) -> bool + use<> {
-        let source = source(chunk, shape);
-        move |piece| source.matches(piece)
+        let (chunk, rows) = (chunk.clone(), OnceCell::new());
+        move |piece| {
+            Source::bytes_match(&chunk, piece)
+                .unwrap_or_else(|| rows.get_or_init(|| source(&chunk, shape)).matches(piece))
+        }
     }
 
     fn push(recoder: &mut Self::Recoder, piece: Self::Verified) {
