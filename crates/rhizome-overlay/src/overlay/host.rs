@@ -1,6 +1,8 @@
 //! What a driver on a real host tells the overlay about its network, and learns from it.
 //!
-//! A simulator calls none of the setters, and its links then send no tests of offload and no cards.
+//! A simulator names no lines, has no offload and watches for no twins.
+
+use std::time::Duration;
 
 use rhizome_link::{Lines, Mismatch, Offload, PeerId, Route, Time};
 
@@ -21,6 +23,22 @@ impl Overlay {
     /// See [`Endpoint::watch_for_twins`](rhizome_link::Endpoint::watch_for_twins).
     pub fn watch_for_twins(&mut self, identity: &Identity, process: [u8; 8]) {
         self.endpoint.watch_for_twins(&identity.twin_key(), process);
+    }
+
+    /// See [`Endpoint::set_may_wait`](rhizome_link::Endpoint::set_may_wait).
+    pub fn set_may_wait(&mut self, may_wait: fn(&[u8]) -> bool) {
+        self.endpoint.set_may_wait(may_wait);
+    }
+
+    /// See [`Endpoint::set_left_unread`](rhizome_link::Endpoint::set_left_unread).
+    #[inline]
+    pub fn set_left_unread(&mut self, time: Duration) {
+        self.endpoint.set_left_unread(time);
+    }
+
+    /// When the links' keepalives are next due.
+    pub fn next_beat(&self) -> Time {
+        self.endpoint.poll_timeout()
     }
 
     /// How to send what was sealed for this neighbour.
