@@ -7,7 +7,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_link::{PeerId, Stray, Time};
@@ -22,12 +21,11 @@ use crate::neighbourhood::Neighbourhood;
 use crate::output::{Output, Report};
 use crate::score::Observation;
 use crate::slot::{Sender, Slot, SlotSet};
+use crate::tick::Tick;
 use crate::transfer::{Assembly, Transfer};
 use crate::transfers::Transfers;
 use crate::verify::{Refusal, Unverified, Verifier};
 
-/// How long after a piece a driver may let datagrams and timers pile up, to handle them together.
-const GATHER_FOR: Duration = Duration::from_millis(2);
 /// With no more than this many generations to come, every batch is on the critical path.
 const ENDGAME: usize = 8;
 
@@ -63,12 +61,12 @@ pub struct Intake<B: Backend> {
     verifier: Verifier<B>,
     /// The checks of manifests of blocks that are not listed, which give way to all other jobs.
     unlisted: VecDeque<Task<B>>,
-    gathering_until: Time,
+    pub(crate) tick: Tick,
 }
 
 impl<B: Backend> Intake<B> {
     pub fn new(verifier: Verifier<B>) -> Self {
-        Intake { verifier, unlisted: VecDeque::new(), gathering_until: Time::ZERO }
+        Intake { verifier, unlisted: VecDeque::new(), tick: Tick::default() }
     }
 
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
@@ -112,7 +110,7 @@ impl<B: Backend> Intake<B> {
 
     /// Until when more pieces are expected, and none of them is pressing.
     pub fn gathering_until(&self) -> Time {
-        self.gathering_until
+        self.tick.next()
     }
 
     // ---- Frames ----
@@ -249,10 +247,6 @@ impl<B: Backend> Intake<B> {
             return Fate::Unused;
         };
         transfer.record_arrival(generation);
-        // At the end of a block every delay counts, but the rest of a run is waited for anyway.
-        let half_run = around.piece_spacing(shape.width) * head.left.into() / 2;
-        self.gathering_until =
-            now + if transfer.is_ending() { half_run.min(GATHER_FOR) } else { GATHER_FOR };
         if let Err(why) = self.verifier.admit(from.slot, transfer.block(), generation, head.binding)
         {
             if why == Refusal::OtherManifest {

@@ -18,6 +18,7 @@ pub mod config;
 pub mod event;
 pub mod evidence;
 pub mod report;
+mod tick;
 pub mod time;
 
 // Work for other threads.

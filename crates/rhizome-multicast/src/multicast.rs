@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use rand::rngs::{SmallRng, StdRng};
 use rand::{RngExt, SeedableRng};
-use rhizome_link::{Class, Offer, PeerId, Route, Sending, Time, ip_overhead};
+use rhizome_link::{Class, Offer, PeerId, QUIET, Route, Sending, Time, ip_overhead};
 use rhizome_overlay::Overlay;
 use rhizome_wire::names::Height;
-use rhizome_wire::wire::{Advert, Frame, piece_wire_bytes};
+use rhizome_wire::wire::{Advert, Frame, may_wait, piece_wire_bytes};
 
 use crate::backend::Backend;
 use crate::config::{Config, ConfigError};
@@ -22,6 +22,7 @@ use crate::output::Output;
 use crate::sampler::Sampler;
 use crate::score::Scores;
 use crate::slot::{Sender, Slot};
+use crate::tick;
 use crate::time::{TIMER_SLACK, Timer};
 use crate::transfer::{Link, Transfer};
 use crate::transfers::Transfers;
@@ -45,6 +46,8 @@ pub struct Multicast<B: Backend> {
     pub sampler: Sampler,
     /// For coding coefficients and for breaking ties. Nothing is lost if it can be predicted.
     pub rng: SmallRng,
+    /// When the next upkeep is due if the node has work, until it is known to have some.
+    busy_upkeep: Option<Time>,
 }
 
 impl<B: Backend> Multicast<B> {
@@ -66,11 +69,12 @@ impl<B: Backend> Multicast<B> {
         let offer = Offer { newest: tuning.newest_protocol, ..Offer::CURRENT };
         let scores = Scores::new(recovered.cut_offs.iter().map(|cut_off| cut_off.key));
         let around = Neighbourhood::new(me, roster.len(), tuning, scores, congestion);
-        let overlay =
+        let mut overlay =
             Overlay::offering(offer, now, &config.identity, me, Arc::clone(roster), &known, seed)
                 .with_pins(&config.pins)
                 .with_tuning(tuning.overlay)
                 .with_trace(around.trace.clone());
+        overlay.set_may_wait(may_wait);
         let mut out = Output::new(Uplink::new(uplink));
         out.timers.set(Timer::Upkeep, now + Timer::Upkeep.period().mul_f32(rng.random()));
 
@@ -84,24 +88,56 @@ impl<B: Backend> Multicast<B> {
             out,
             sampler: Sampler::default(),
             rng,
+            busy_upkeep: None,
         })
     }
 
     // ---- Time ----
 
-    /// Takes note of how late the driver has come to the timers.
+    /// When the datagram in hand would have been read, had the driver not slept until the tick.
+    #[inline]
+    pub fn without_tick(&self, now: Time) -> Time {
+        now - (self.intake.tick.next().min(now) - self.around.socket.read_through(now))
+    }
+
+    /// Keeps the time for which the driver chose to leave a datagram unread out of its link's delays.
+    #[inline]
+    pub fn excuse_wait(&mut self, now: Time, datagram: &[u8]) {
+        let is_quiet = datagram.first() == Some(&QUIET);
+        let at =
+            if is_quiet { self.around.socket.read_through(now) } else { self.without_tick(now) };
+        self.overlay.set_left_unread(now - at);
+    }
+
+    /// Takes note of how late the driver has come to the timers, and sets the next tick.
     pub fn record_lateness(&mut self, now: Time) {
-        let late = now - self.out.timers.next();
+        let late = now - self.out.timers.next().max(self.intake.tick.next());
         self.around.congestion.record_stall(now, late);
         if late > TIMER_SLACK {
             let stall = (late - TIMER_SLACK).min(LONGEST_STALL);
             self.transfers.iter_mut().for_each(|transfer| transfer.record_stall(stall));
         }
         self.sampler.record_late_timer(late);
+
+        let is_ending = (self.transfers.iter())
+            .any(|transfer| transfer.is_ending() && transfer.block().lacking() > 0);
+        let Neighbourhood { socket, congestion, .. } = &self.around;
+        let rate = congestion.uplink_rate().max(congestion.downlink_rate());
+        self.intake.tick.begin_turn(socket.read_through(now), is_ending, rate);
     }
 
-    /// Tells the overlay, the host and the trace how the links stand.
+    /// A node that has asked for something, or has news, sees to it sooner than on the links' beat.
+    fn keep_busy(&mut self, now: Time) {
+        if let Some(at) = self.busy_upkeep.take() {
+            self.out.timers.advance(Timer::Upkeep, at.max(now));
+        }
+    }
+
+    /// Tells the overlay, the host and the trace how the links stand. An idle node's next upkeep shares a
+    /// wake-up with its keepalives.
     pub fn handle_upkeep(&mut self, now: Time) {
+        let soonest = *self.busy_upkeep.insert(now + Timer::Upkeep.period());
+        self.out.timers.set(Timer::Upkeep, soonest.max(self.overlay.next_beat()));
         if self.around.neighbours.iter().any(|(_, neighbour)| neighbour.rates.is_held_back) {
             self.overlay.record_full_downlink(now);
         }
@@ -158,11 +194,13 @@ impl<B: Backend> Multicast<B> {
         payload: &[u8],
         listing: impl Fn(Height) -> Listing,
     ) -> Fate {
+        let without_tick = self.without_tick(now);
         let Multicast { transfers, around, out, .. } = self;
         let fate = self.intake.handle_data(now, (from, payload), listing, transfers, around, out);
         if matches!(fate, Fate::Innovative | Fate::Surplus) {
             let bytes = piece_wire_bytes(self.config.roster.width());
-            around.socket.record_piece(now);
+            around.socket.record_piece(without_tick);
+            self.intake.tick.record_pieces(now, 1);
             around.congestion.received(now, from.slot, bytes, fate == Fate::Innovative);
         }
         fate
@@ -218,6 +256,7 @@ impl<B: Backend> Multicast<B> {
 
     fn poll_padding(&mut self, now: Time, out: &mut Vec<u8>) -> Option<Transmit> {
         if now < self.padding_at() {
+            self.intake.tick.end_by(self.padding_at());
             return None;
         }
         let ((slot, packets), frame_len) = (self.around.congestion.poll_padding()?, PADDING_LEN);
@@ -246,9 +285,16 @@ impl<B: Backend> Multicast<B> {
             });
         }
         if let Some(control) = self.out.uplink.poll_control() {
+            if self.busy_upkeep.is_some()
+                && !may_wait(&control.frames)
+                && !Frame::parse(&control.frames).is_ok_and(|frame| frame.is_answer())
+            {
+                self.keep_busy(now);
+            }
             return Some(control);
         }
         self.out.uplink.hold(self.intake.overdue(now, &self.around));
+        self.out.uplink.set_lead(self.lead(now));
         while let Some((slot, queued)) = self.out.uplink.poll_burst(now) {
             let Some(peer) = self.around.neighbours.get(slot).map(|neighbour| neighbour.id) else {
                 continue;
@@ -262,10 +308,23 @@ impl<B: Backend> Multicast<B> {
             {
                 let bytes = run.wire_bytes(self.overlay.stats(peer)?.path.address);
                 self.out.uplink.record_burst(now, slot, bytes);
+                self.intake.tick.record_pieces(now, run.frames.len() / run.frame_len);
                 return Some(run);
             }
         }
         None
+    }
+
+    /// How far ahead of its pacer the uplink sends, so that the line has work until the next tick. That takes a
+    /// queue on the way, and an uplink that has dropped packets may have none.
+    fn lead(&self, now: Time) -> Duration {
+        let congestion = &self.around.congestion;
+        let has_queue = congestion.run_rate() == congestion.uplink_rate();
+        if has_queue && now < self.intake.tick.next() && !congestion.wants_padding() {
+            tick::period(congestion.uplink_rate())
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// Seals frames into `out`, and counts them against the uplink.
@@ -291,6 +350,7 @@ impl<B: Backend> Multicast<B> {
 
     /// Sends a member a message or a question, by the shortest way.
     pub fn ask(&mut self, now: Time, member: PeerId, frame: &Frame<'_>) {
+        self.keep_busy(now);
         let Multicast { messages, overlay, config, around, out, .. } = self;
         let to = (member, overlay.addresses(member));
         messages.send(now, to, frame, config, around, &mut out.uplink);
@@ -349,6 +409,7 @@ impl<B: Backend> Multicast<B> {
         }
         if !review.adverts.is_empty() {
             self.overlay.set_needs_route(now, trees.poll_starved(now));
+            self.keep_busy(now);
         }
         for (peer, adverts) in review.adverts {
             self.out.uplink.queue_control(peer, &Frame::Adverts(adverts));

@@ -5,6 +5,7 @@ mod buffers;
 mod drops;
 mod errors;
 mod own;
+mod quiet;
 mod resolver;
 mod socket;
 

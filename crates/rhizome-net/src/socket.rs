@@ -17,10 +17,11 @@ use crate::buffers::SmallBuffers;
 use crate::drops::{Backlog, DropMeter};
 use crate::errors::ErrorQueue;
 use crate::own::refuse_foreign;
+use crate::quiet::QuietQueue;
 
 /// The most that the kernel joins into one receive, or cuts one send into.
 const MAX_RUN_BYTES: usize = 65_000;
-const RECEIVE_SLOT: usize = 1 << 16;
+pub(crate) const RECEIVE_SLOT: usize = 1 << 16;
 
 /// A UDP socket that never blocks.
 pub struct Socket {
@@ -31,6 +32,7 @@ pub struct Socket {
     /// any `EINVAL`, which one destination is enough to cause.
     max_segments: usize,
     slots: Vec<u8>,
+    quiet: Option<QuietQueue>,
     errors: ErrorQueue,
     backlog: Backlog,
     drops: Arc<DropMeter>,
@@ -97,6 +99,7 @@ impl Socket {
         }
         Ok(Self {
             address: socket.local_addr()?,
+            quiet: None,
             errors: ErrorQueue::new(&socket),
             backlog: Backlog::default(),
             drops: Arc::new(DropMeter::new(rustix::fs::fstat(&socket)?.st_ino)),
@@ -107,6 +110,18 @@ impl Socket {
             counters: SocketCounters::default(),
             faults: 0,
         })
+    }
+
+    /// Keeps [quiet](rhizome_link::QUIET) packets from making the socket readable, so the owner must
+    /// [receive](Self::receive) on its timers too. Only Linux can do that. After an error the socket works as before.
+    pub fn add_quiet_queue(&mut self) -> io::Result<()> {
+        self.quiet = Some(QuietQueue::beside(&self.socket)?);
+        Ok(())
+    }
+
+    /// The queue of quiet packets, while so many come that the owner should wait for it as well.
+    pub fn flooded_queue(&self) -> Option<BorrowedFd<'_>> {
+        self.quiet.as_ref()?.if_crowded()
     }
 
     /// Makes the socket send and receive datagrams one by one.
@@ -155,20 +170,35 @@ impl Socket {
             // The echo of an earlier send.
             Err(_) => return self.errors.drain(&self.state, &self.socket),
         };
-        for (slot, meta) in slots.iter_mut().zip(&metas[..filled]) {
+        let is_empty = filled < BATCH_SIZE;
+        let has_more_quiet = self.quiet.as_mut().is_some_and(|quiet| {
+            quiet.read();
+            quiet.is_full()
+        });
+        let mut hand_over = |meta: &RecvMeta, run: &mut [u8]| {
             let (route, stride) = (route_of(meta, self.address), meta.stride.max(1));
-            let count = meta.len.div_ceil(stride).max(1);
+            let count = run.len().div_ceil(stride).max(1);
             self.counters.datagrams_received += count as u64;
-            self.backlog.add(meta.len, count);
-            if meta.len == 0 {
+            if run.is_empty() {
                 handle(route, meta.timestamp, &mut []);
             }
-            for datagram in slot[..meta.len].chunks_mut(stride) {
+            for datagram in run.chunks_mut(stride) {
                 handle(route, meta.timestamp, datagram);
             }
+            count
+        };
+        let mut next_quiet = |through| self.quiet.as_mut()?.pop_through(through);
+        for (slot, meta) in slots.iter_mut().zip(&metas[..filled]) {
+            while let Some((earlier, mut run)) = next_quiet(meta.timestamp.unwrap_or_default()) {
+                hand_over(&earlier, &mut run);
+            }
+            self.backlog.add(meta.len, hand_over(meta, &mut slot[..meta.len]));
         }
-        self.backlog.report(&self.drops, filled < BATCH_SIZE);
-        filled == BATCH_SIZE
+        while is_empty && let Some((meta, mut run)) = next_quiet(Duration::MAX) {
+            hand_over(&meta, &mut run);
+        }
+        self.backlog.report(&self.drops, is_empty);
+        !is_empty || has_more_quiet
     }
 
     /// Sends a run of equal datagrams, unless it is expendable and room is short. What the kernel refuses is

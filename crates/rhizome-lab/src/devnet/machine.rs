@@ -178,7 +178,12 @@ fn socket_drops() -> HashMap<SocketAddr, u64> {
         let (ip, port) = line.split_whitespace().nth(1)?.split_once(':')?;
         let ip = Ipv4Addr::from(u32::from_str_radix(ip, 16).ok()?.to_ne_bytes());
         let address = (ip, u16::from_str_radix(port, 16).ok()?).into();
-        Some((address, line.split_whitespace().last()?.parse().ok()?))
+        Some((address, line.split_whitespace().last()?.parse::<u64>().ok()?))
     };
-    fs::read_to_string("/proc/net/udp").unwrap_or_default().lines().filter_map(socket).collect()
+    let (table, mut drops) = (fs::read_to_string("/proc/net/udp"), HashMap::new());
+    // A node has two sockets at its address.
+    for (address, count) in table.unwrap_or_default().lines().filter_map(socket) {
+        *drops.entry(address).or_default() += count;
+    }
+    drops
 }

@@ -6,7 +6,7 @@ use std::collections::binary_heap::PeekMut;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use rhizome_link::Time;
+use rhizome_link::{QUIET, Time};
 use rhizome_mesh::Transmit;
 
 use super::engine::Post;
@@ -152,6 +152,8 @@ pub(super) struct Port {
     inbox: BinaryHeap<Reverse<Burst>>,
     /// When the inbox's first datagram leaves the downlink's queue, if it has entered it.
     handover: Option<u64>,
+    /// The quiet packets that have woken nobody, each with its sender, its size on the wire and its time of arrival.
+    quiet: Vec<(SocketAddr, Vec<u8>, usize, Time)>,
     bursts_sent: u32,
     digest: u64,
 }
@@ -164,6 +166,7 @@ impl Port {
             downlink: Downlink::new(plan, node),
             inbox: BinaryHeap::new(),
             handover: None,
+            quiet: Vec::new(),
             bursts_sent: 0,
             digest: 0,
         }
@@ -242,13 +245,36 @@ impl Port {
         buffers: &mut Buffers,
         mut handle: impl FnMut(SocketAddr, &mut [u8], usize, Duration),
     ) {
+        for (from, mut datagram, size, arrived) in self.quiet.drain(..) {
+            handle(from, &mut datagram, size, now - arrived);
+        }
+        self.receive_while(now, buffers, |_| true, handle);
+    }
+
+    /// Keeps the quiet packets that are next for the next [`receive`](Self::receive), as a real socket does.
+    pub fn set_quiet_aside(&mut self, now: Time, buffers: &mut Buffers) {
+        let mut quiet = std::mem::take(&mut self.quiet);
+        let is_quiet = |datagram: &[u8]| datagram.first() == Some(&QUIET);
+        self.receive_while(now, buffers, is_quiet, |from, datagram, size, waited| {
+            quiet.push((from, datagram.to_vec(), size, now - waited));
+        });
+        self.quiet = quiet;
+    }
+
+    fn receive_while(
+        &mut self,
+        now: Time,
+        buffers: &mut Buffers,
+        takes: impl Fn(&[u8]) -> bool,
+        mut handle: impl FnMut(SocketAddr, &mut [u8], usize, Duration),
+    ) {
         let (now, mut buffered) = (now.as_nanos(), 0);
         while let Some(mut first) = self.inbox.peek_mut().filter(|burst| burst.0.arrives <= now) {
             // The downlink's queue keeps its order, so only its head needs a time.
             let size = first.0.wire_size();
             let handover = self.handover.take();
             let handover = handover.or_else(|| self.downlink.receive(first.0.arrives, size));
-            if handover.is_some_and(|handover| handover > now) {
+            if handover.is_some_and(|handover| handover > now || !takes(first.0.datagram())) {
                 self.handover = handover;
                 return;
             }

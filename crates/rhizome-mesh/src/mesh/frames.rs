@@ -51,6 +51,7 @@ impl<B: Backend> Mesh<B> {
             self.handle_direct(now, direct);
             return None;
         }
+        self.multicast.excuse_wait(now, datagram);
         let incoming = self.multicast.overlay.handle_datagram(now, from, datagram);
         self.follow_overlay(now);
         if let Some(stray) = self.multicast.overlay.poll_stray() {
@@ -152,7 +153,8 @@ impl<B: Backend> Mesh<B> {
             Frame::Piece(head, _) => {
                 let spacing =
                     self.multicast.around.piece_spacing(self.multicast.config.roster.width());
-                self.multicast.around.neighbours.record_run(now, slot, head.left, spacing);
+                let at = self.multicast.without_tick(now);
+                self.multicast.around.neighbours.record_run(at, slot, head.left, spacing);
                 self.handle_data(now, from, payload);
             }
             Frame::Manifest { .. } => self.handle_data(now, from, payload),

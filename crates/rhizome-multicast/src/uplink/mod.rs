@@ -122,6 +122,8 @@ pub struct Uplink {
     pacer: Pacer,
     /// Nothing was ready to go when the pacer last had room.
     is_idle: bool,
+    /// How long before the pacer has room a burst may go.
+    lead: Duration,
     control: VecDeque<(PeerId, Vec<u8>)>,
     links: Slots<Outlet>,
     /// The neighbours whose bursts must wait.
@@ -133,6 +135,7 @@ impl Uplink {
         Uplink {
             pacer: Pacer::new(bits_per_s, (bits_per_s * BURST_MS / 8000) as usize),
             is_idle: true,
+            lead: Duration::ZERO,
             control: VecDeque::new(),
             links: Slots::default(),
             held: SlotSet::default(),
@@ -207,9 +210,14 @@ impl Uplink {
         self.held = slots;
     }
 
+    /// Lets bursts go so long before the pacer has room. The timeout does not move, so the uplink sends in batches.
+    pub fn set_lead(&mut self, lead: Duration) {
+        self.lead = lead;
+    }
+
     /// The most pressing burst that the pacers allow now.
     pub fn poll_burst(&mut self, now: Time) -> Option<(Slot, Queued)> {
-        if self.pacer.available(now) < 0 {
+        if self.pacer.available(now + self.lead) < 0 {
             return None;
         }
         let ready = self.fronts().filter(|&(_, _, at)| at <= now);

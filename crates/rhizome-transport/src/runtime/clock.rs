@@ -14,6 +14,9 @@ const COUNTS_SUSPENDS: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const COUNTS_SUSPENDS: ClockId = ClockId::Monotonic;
 
+/// A smaller step of the time of day is lost in a path's jitter.
+const LEAST_STEP: Duration = Duration::from_millis(1);
+
 #[derive(Clone, Copy)]
 pub(super) struct Clock {
     started: Duration,
@@ -30,6 +33,28 @@ impl Clock {
     }
 }
 
+/// Turns the kernel's times of arrival, which are Unix times, into those of a [`Clock`].
+#[derive(Default)]
+pub(super) struct Arrivals {
+    now: Time,
+    unix_time: Duration,
+    /// The time of day was set since the turn before, so a datagram's wait would come out wrong by as much.
+    was_set: bool,
+}
+
+impl Arrivals {
+    /// Call this in each turn, with both clocks' readings.
+    pub fn compare_clocks(&mut self, now: Time, unix_time: Duration) {
+        let was_set = unix_time.abs_diff(self.unix_time + (now - self.now)) > LEAST_STEP;
+        *self = Arrivals { now, unix_time, was_set };
+    }
+
+    pub fn date(&self, arrived: Option<Duration>) -> Time {
+        let arrived = arrived.filter(|_| !self.was_set).unwrap_or(self.unix_time);
+        self.now - self.unix_time.saturating_sub(arrived)
+    }
+}
+
 fn since_boot() -> Duration {
     Duration::try_from(clock_gettime(COUNTS_SUSPENDS))
         .expect("a time since the boot is not negative")
@@ -43,6 +68,19 @@ mod tests {
 
     /// Ten years.
     const SUSPENDED_S: u64 = 315_360_000;
+
+    #[test]
+    fn a_step_of_the_time_of_day_dates_no_datagram_back() {
+        let (mut arrivals, ms) = (Arrivals::default(), Duration::from_millis);
+        let mut date = |now, unix_time, arrived| {
+            arrivals.compare_clocks(Time::ZERO + ms(now), ms(unix_time));
+            arrivals.date(Some(ms(arrived))) - Time::ZERO
+        };
+        date(100, 5100, 5100);
+        assert_eq!(date(200, 5200, 5170), ms(170));
+        assert_eq!(date(300, 5350, 5270), ms(300));
+        assert_eq!(date(400, 5450, 5420), ms(370));
+    }
 
     /// A time namespace adds to the kernel's clocks what a suspend would have added.
     #[test]

@@ -15,9 +15,9 @@ use rhizome_mesh::{
 use rhizome_net::Socket;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tracing::{info, warn};
+use tracing::{debug, info, warn};
 
-use super::clock::Clock;
+use super::clock::{Arrivals, Clock};
 use super::engine::{Engine, Message, Remote};
 use super::fetching::Fetching;
 use super::mailbox::Mailbox;
@@ -39,6 +39,7 @@ pub struct Driver<H: Host> {
     socket: Socket,
     pub(super) network: Network,
     clock: Clock,
+    arrivals: Arrivals,
     dispatcher: Dispatcher<Reply>,
     fetching: Fetching,
     /// Room for the datagrams that are being sent.
@@ -111,7 +112,10 @@ impl<H: Host> Driver<H> {
         )
     }
 
-    pub(super) fn new(engine: Arc<Engine<H>>, mesh: Mesh, host: H, socket: Socket) -> Self {
+    pub(super) fn new(engine: Arc<Engine<H>>, mesh: Mesh, host: H, mut socket: Socket) -> Self {
+        if let Err(error) = socket.add_quiet_queue() {
+            debug!(%error, "every keepalive will wake the packet thread");
+        }
         let mut network = Network::new(socket.address(), Remote::new(Arc::clone(&engine)));
         network.set_contacts(mesh.config());
         Self {
@@ -122,6 +126,7 @@ impl<H: Host> Driver<H> {
             socket,
             network,
             clock: Clock::start(),
+            arrivals: Arrivals::default(),
             dispatcher: Dispatcher::default(),
             fetching: Fetching::default(),
             out: Vec::new(),
@@ -184,13 +189,12 @@ impl<H: Host> Driver<H> {
     }
 
     pub(super) fn run(mut self, mailbox: Mailbox<Message<H>>) {
-        let mut readable = true;
         loop {
             let (now, unix_time) = (self.now(), UNIX_EPOCH.elapsed().unwrap_or_default());
             self.mesh.handle_clock(now, unix_time);
             self.network.review(now, &mut self.mesh);
 
-            let more = readable && self.receive(now, unix_time);
+            let more = self.receive(now, unix_time);
             if !more {
                 self.mesh.set_read_through(now);
             }
@@ -213,13 +217,16 @@ impl<H: Host> Driver<H> {
                 self.engine.ready.send_replace(());
             }
 
-            readable = more || self.wait(&mailbox);
+            if !more {
+                self.wait(&mailbox);
+            }
         }
     }
 
     /// Empties the socket, unless it has a backlog. Returns whether more may be waiting.
     fn receive(&mut self, now: Time, unix_time: Duration) -> bool {
         let (mut datagrams, mut more) = (0, true);
+        self.arrivals.compare_clocks(now, unix_time);
         // A call that meets an ICMP error hands nothing over, so the calls have a bound of their own.
         for _ in 0..Allowance::BACKLOG {
             // The thread may have stalled since `now`. A poll must not be answered as of a time before it was sent.
@@ -227,8 +234,7 @@ impl<H: Host> Driver<H> {
             more = self.socket.receive(|from, arrived, datagram| {
                 let read_at = *read_at.get_or_insert_with(|| self.clock.now());
                 datagrams += 1;
-                let waited = unix_time.saturating_sub(arrived.unwrap_or(unix_time));
-                self.mesh.set_read_through(now - waited);
+                self.mesh.set_read_through(self.arrivals.date(arrived));
                 self.mesh.handle_datagram(read_at, from, datagram);
             });
             if !more || datagrams >= Allowance::BACKLOG {
@@ -239,14 +245,14 @@ impl<H: Host> Driver<H> {
         more
     }
 
-    /// Sleeps until there is something to do. Returns whether the socket is worth reading.
-    fn wait(&mut self, mailbox: &Mailbox<Message<H>>) -> bool {
+    /// Sleeps until there is something to do.
+    fn wait(&mut self, mailbox: &Mailbox<Message<H>>) {
         let (now, timeout) = (self.now(), self.mesh.poll_timeout().min(self.host.poll_timeout()));
         let gathering_until = self.dispatcher.rest(now, self.mesh.gathering_until(), timeout);
         if now < gathering_until {
-            mailbox.wait(None, gathering_until - now)
+            mailbox.wait([None; 2], gathering_until - now);
         } else {
-            mailbox.wait(Some(self.socket.as_fd()), timeout - now)
+            mailbox.wait([Some(self.socket.as_fd()), self.socket.flooded_queue()], timeout - now);
         }
     }
 

@@ -69,26 +69,25 @@ impl<T> Mailbox<T> {
         std::mem::take(&mut self.shared.state.lock().messages)
     }
 
-    /// Returns when there is a message, `socket` is readable or `timeout` has passed, or sooner.
-    /// Says whether the socket is worth reading, as it always is if it was not watched.
-    pub fn wait(&self, socket: Option<BorrowedFd<'_>>, timeout: Duration) -> bool {
+    /// Returns when there is a message, one of the `sockets` is readable or `timeout` has passed, or sooner.
+    pub fn wait(&self, sockets: [Option<BorrowedFd<'_>>; 2], timeout: Duration) {
         let mut state = self.shared.state.lock();
         if !state.messages.is_empty() || timeout.is_zero() {
-            return true;
+            return;
         }
         state.waiting = true;
         drop(state);
 
         let bell = self.bell.as_fd();
-        let fds = &mut [bell, socket.unwrap_or(bell)]
-            .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+        let watched = std::iter::once(bell).chain(sockets.into_iter().flatten());
+        let fds =
+            &mut Vec::from_iter(watched.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)));
         if poll(fds, Timespec::try_from(timeout).ok().as_ref()).is_ok()
             && !fds[0].revents().is_empty()
         {
             let _ = self.bell.recv(&mut [0]);
         }
         self.shared.state.lock().waiting = false;
-        socket.is_none() || !fds[1].revents().is_empty()
     }
 }
 

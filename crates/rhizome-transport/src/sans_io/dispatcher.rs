@@ -5,8 +5,10 @@
 //! [`Dispatcher::turn`], and sleeps until the mesh's next timeout. Invariants:
 //!
 //! - A turn leaves the mesh with no datagram, job or event pending.
-//! - What a job makes ready is sent before the next job starts.
+//! - What a job makes ready is sent within `SEND_EVERY`, or else before the next job starts.
 //! - Every call to publish is answered once, unless the process ends first.
+
+use std::time::Duration;
 
 use rhizome_link::Time;
 use rhizome_mesh::{Allowance, Backend, Event, Height, Mesh};
@@ -15,6 +17,9 @@ use super::environment::Environment;
 use super::publishing::{Publish, Publishing, Repeat};
 use super::vitals::Vitals;
 use crate::PublishError;
+
+/// A tick's jobs take about this long, and so share one pass over the uplink.
+const SEND_EVERY: Duration = Duration::from_millis(1);
 
 /// `R` is the environment's [`Reply`](Environment::Reply).
 pub struct Dispatcher<R> {
@@ -117,16 +122,26 @@ impl<R> Dispatcher<R> {
     /// Runs brief jobs here while the allowance lasts, and leaves the rest to the workers.
     fn run_jobs(&mut self, env: &mut impl Environment<Reply = R>) {
         let mut now = env.now();
+        let mut unsent_since = None;
         while let Some(job) = env.mesh().poll_job(now) {
             if self.allowance.admits(now, &job) {
                 let (done, ended) = (env.run(job), env.now());
                 self.allowance.spend(now, ended);
                 env.mesh().handle_done(ended, done);
-                self.flush(env);
-                now = env.now();
+                let since = *unsent_since.get_or_insert(now);
+                now = ended;
+                if now - since >= SEND_EVERY {
+                    self.flush(env);
+                    (now, unsent_since) = (env.now(), None);
+                }
             } else {
                 env.spawn(job);
             }
+        }
+        if unsent_since.is_some() {
+            self.flush(env);
+            // Sending can call for more jobs.
+            self.run_jobs(env);
         }
     }
 
@@ -165,8 +180,6 @@ impl<R> Dispatcher<R> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use bytes::Bytes;
     use rhizome_mesh::{
         BlockHash, Done, Identity, Job, Member, Recovered, Ristretto, Roster, Schedule,

@@ -67,6 +67,11 @@ pub const MAX_DIRECT_FRAME: usize = 935;
 /// The usual bytes around a piece's payload: IP, UDP, the link, the frame and the coefficients.
 const PIECE_OVERHEAD: usize = 90;
 
+/// Whether a link's payload need not wake its receiver: a keepalive, or a frame that only the upkeep acts on.
+pub fn may_wait(payload: &[u8]) -> bool {
+    matches!(payload.first(), None | Some(&(ADVERT | INVENTORY | BACKLIST | FINGERPRINTS)))
+}
+
 /// The bytes are not a frame of this version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed frame")]

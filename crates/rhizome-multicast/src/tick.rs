@@ -1,0 +1,80 @@
+//! How often the driver runs while pieces flow.
+//!
+//! A turn has a fixed cost, in the kernel and in cold caches. So while a large block passes, the driver
+//! sleeps through datagrams and timers, and on each *tick* handles all that has come, as a network card does with
+//! interrupt coalescing. Checks and sends are then fuller too.
+//!
+//! Every hop waits half a tick. That delays a block only at its end, so the tick is shorter there.
+
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+/// `journal/beat.md` has what other lengths gain and cost.
+const PERIOD: Duration = Duration::from_millis(4);
+/// A tick is at most the time that the line needs for so many bytes, which the smallest socket buffer holds.
+const MOST_BYTES: u64 = 240_000;
+/// A flow has no tick before so many pieces have come or gone, so a small block never waits.
+const LEAST_PIECES: usize = 256;
+/// A flow ends with a pause of this length.
+const PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(crate) struct Tick {
+    /// The pieces that have come or gone in this flow.
+    pieces: usize,
+    flowed_at: Time,
+    next: Time,
+}
+
+impl Tick {
+    pub fn record_pieces(&mut self, now: Time, pieces: usize) {
+        self.pieces += pieces;
+        self.flowed_at = now;
+    }
+
+    /// Sets the next tick, in a turn that began at `now`. The line has this rate.
+    pub fn begin_turn(&mut self, now: Time, is_ending: bool, bits_per_s: u64) {
+        if now - self.flowed_at > PAUSE {
+            self.pieces = 0;
+        }
+        let period = period(bits_per_s) / if is_ending { 2 } else { 1 };
+        self.next = if self.pieces < LEAST_PIECES { now } else { now + period };
+    }
+
+    /// Brings the next tick forward to this time, unless it comes sooner.
+    pub fn end_by(&mut self, at: Time) {
+        self.next = self.next.min(at);
+    }
+
+    /// Until when the driver may sleep through datagrams and timers.
+    pub fn next(&self) -> Time {
+        self.next
+    }
+}
+
+/// The time between ticks on a line of this rate.
+pub(crate) fn period(bits_per_s: u64) -> Duration {
+    Duration::from_micros(MOST_BYTES * 8_000_000 / bits_per_s.max(1)).min(PERIOD)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::at;
+
+    #[test]
+    fn only_a_long_flow_has_a_tick_which_shortens_at_the_end_and_on_a_fast_line() {
+        let sleeps_us = |pieces, ms, is_ending, mbit: u64| {
+            let mut tick = Tick::default();
+            tick.record_pieces(at(0), pieces);
+            tick.begin_turn(at(ms), is_ending, mbit * 1_000_000);
+            (tick.next() - at(ms)).as_micros()
+        };
+        assert_eq!(sleeps_us(255, 0, false, 300), 0);
+        assert_eq!(sleeps_us(256, 50, false, 300), 4000);
+        assert_eq!(sleeps_us(256, 51, false, 300), 0);
+        assert_eq!(sleeps_us(256, 0, true, 300), 2000);
+        assert_eq!(sleeps_us(256, 0, false, 1000), 1920);
+    }
+}
