@@ -1,7 +1,7 @@
 //! A number modulo p = 2^255 − 19 in each lane, in five limbs of 51 bits.
 //!
-//! One bound holds everywhere: every operation ends with a carry, which leaves each limb below
-//! 2^51 + 2^18. So any result is fit to be multiplied, and is below 2p limb by limb.
+//! Each of the two types has one bound. A [`Coordinate`] has been carried, which leaves each limb below
+//! 2^51 + 2^18 and fit to be multiplied. A [`Wide`] has not, so a sum of two products takes one carry.
 
 use super::lanes::{LIMB_BITS, Lanes, MAX_LANES, Mask};
 use crate::field;
@@ -10,6 +10,33 @@ const MASK: u64 = (1 << LIMB_BITS) - 1;
 
 #[derive(Clone, Copy)]
 pub(super) struct Coordinate<V>([V; 5]);
+
+/// A product or a coordinate, with each limb below 3 · 2^58.
+#[derive(Clone, Copy)]
+pub(super) struct Wide<V>([V; 5]);
+
+impl<V: Lanes> Wide<V> {
+    #[inline(always)]
+    pub(super) fn carry(self) -> Coordinate<V> {
+        Coordinate::carry(self.0)
+    }
+
+    #[inline(always)]
+    pub(super) fn add(mut self, other: Self) -> Coordinate<V> {
+        unroll!(i in limbs { self.0[i] = self.0[i].add(other.0[i]) });
+        self.carry()
+    }
+
+    /// Adds 512 p first, so that no limb goes below zero.
+    #[inline(always)]
+    pub(super) fn sub(mut self, other: Self) -> Coordinate<V> {
+        unroll!(i in limbs {
+            let multiple = V::splat(512 * if i == 0 { MASK - 18 } else { MASK });
+            self.0[i] = self.0[i].add(multiple).sub(other.0[i]);
+        });
+        self.carry()
+    }
+}
 
 impl<V: Lanes> Coordinate<V> {
     /// The same number in all lanes. Its limbs must be within the bound.
@@ -56,29 +83,44 @@ impl<V: Lanes> Coordinate<V> {
     }
 
     #[inline(always)]
-    pub(super) fn add(mut self, other: Self) -> Self {
-        unroll!(i in limbs { self.0[i] = self.0[i].add(other.0[i]) });
-        Self::carry(self.0)
+    pub(super) fn wide(self) -> Wide<V> {
+        Wide(self.0)
     }
 
-    /// Adds 2p first, so that no limb goes below zero.
     #[inline(always)]
-    pub(super) fn sub(mut self, other: Self) -> Self {
-        unroll!(i in limbs {
-            let twice_p = V::splat(2 * if i == 0 { MASK - 18 } else { MASK });
-            self.0[i] = self.0[i].add(twice_p).sub(other.0[i]);
-        });
-        Self::carry(self.0)
+    pub(super) fn twice(mut self) -> Wide<V> {
+        unroll!(i in limbs { self.0[i] = self.0[i].add(self.0[i]) });
+        self.wide()
+    }
+
+    #[inline(always)]
+    pub(super) fn wide_mul(self, other: Self) -> Wide<V> {
+        Wide(V::product(&self.0, &other.0))
+    }
+
+    #[inline(always)]
+    pub(super) fn wide_square(self) -> Wide<V> {
+        Wide(V::square(&self.0))
+    }
+
+    #[inline(always)]
+    pub(super) fn add(self, other: Self) -> Self {
+        self.wide().add(other.wide())
+    }
+
+    #[inline(always)]
+    pub(super) fn sub(self, other: Self) -> Self {
+        self.wide().sub(other.wide())
     }
 
     #[inline(always)]
     pub(super) fn mul(self, other: Self) -> Self {
-        Self::carry(V::product(&self.0, &other.0))
+        self.wide_mul(other).carry()
     }
 
     #[inline(always)]
     pub(super) fn square(self) -> Self {
-        Self::carry(V::square(&self.0))
+        self.wide_square().carry()
     }
 
     /// The power p − 2.

@@ -3,7 +3,7 @@
 //! The formulas are those of Hisil, Wong, Carter and Dawson, "Twisted Edwards Curves Revisited". They
 //! are complete on this curve: no pair of points is a special case.
 
-use super::coordinate::{Coordinate, Triple};
+use super::coordinate::{Coordinate, Triple, Wide};
 use super::lanes::{Lanes, MAX_LANES, Mask};
 use crate::POINT_BYTES;
 
@@ -108,12 +108,13 @@ impl<V: Lanes> Decoding<V> {
     }
 }
 
-/// The point (x / z, y / z), with t = x y / z.
+/// The point (x / z, y / z), with t = x y / z. An addition multiplies only y + x and y − x, so x
+/// and y are not carried.
 #[derive(Clone, Copy)]
 pub(super) struct Point<V> {
-    pub(super) x: Coordinate<V>,
-    pub(super) y: Coordinate<V>,
-    pub(super) z: Coordinate<V>,
+    x: Wide<V>,
+    y: Wide<V>,
+    z: Coordinate<V>,
     t: Coordinate<V>,
 }
 
@@ -121,6 +122,22 @@ pub(super) struct Point<V> {
 pub(super) type Addend<V> = [Coordinate<V>; 3];
 
 impl<V: Lanes> Point<V> {
+    #[inline(always)]
+    fn new([x, y, z, t]: [Coordinate<V>; 4]) -> Self {
+        Self { x: x.wide(), y: y.wide(), z, t }
+    }
+
+    /// x, y, z and t.
+    #[inline(always)]
+    pub(super) fn coordinates(&self) -> [Coordinate<V>; 4] {
+        [self.x.carry(), self.y.carry(), self.z, self.t]
+    }
+
+    /// The point in each lane, if z is one.
+    pub(super) fn scatter(&self) -> [Affine; MAX_LANES] {
+        compiled_for!(V, Triple::split([self.x.carry(), self.y.carry(), self.t]).map(Affine))
+    }
+
     pub(super) fn identity() -> Self {
         Self::gather(|_| None)
     }
@@ -129,7 +146,7 @@ impl<V: Lanes> Point<V> {
     pub(super) fn gather<'a>(lane: impl Fn(usize) -> Option<&'a Affine>) -> Self {
         compiled_for!(V, {
             let [x, y, t] = Triple::join(|n| &lane(n).unwrap_or(&Affine::IDENTITY).0);
-            Self { x, y, z: Coordinate::one(), t }
+            Self::new([x, y, Coordinate::one(), t])
         })
     }
 
@@ -157,22 +174,23 @@ impl<V: Lanes> Point<V> {
     ) -> Self {
         // Negating a point exchanges y + x with y − x, and through t it exchanges f with g.
         let &[sum, difference, t] = addend;
-        let a = self.y.sub(self.x).mul(difference.replace(minus, sum));
-        let b = self.y.add(self.x).mul(sum.replace(minus, difference));
-        let c = self.t.mul(t);
-        let z = if let Some(&z) = z { self.z.mul(z) } else { self.z };
-        let d = z.add(z);
-        let (e, f, g, h) = (b.sub(a), d.sub(c), d.add(c), b.add(a));
+        let a = self.y.sub(self.x).wide_mul(difference.replace(minus, sum));
+        let b = self.y.add(self.x).wide_mul(sum.replace(minus, difference));
+        let (e, h) = (b.sub(a), b.add(a));
+        let d = if let Some(&z) = z { self.z.mul(z) } else { self.z }.twice();
+        let c = self.t.wide_mul(t);
+        let (f, g) = (d.sub(c), d.add(c));
         let (f, g) = (f.replace(minus, g), g.replace(minus, f));
-        Self { x: e.mul(f), y: g.mul(h), z: f.mul(g), t: e.mul(h) }
+        Self { x: e.wide_mul(f), y: g.wide_mul(h), t: e.mul(h), z: f.mul(g) }
     }
 
     pub(super) fn double(&self) -> Self {
         compiled_for!(V, {
-            let (a, b, z) = (self.x.square(), self.y.square(), self.z.square());
+            let (a, b) = (self.x.carry().wide_square(), self.y.carry().wide_square());
             let (g, h) = (a.sub(b), a.add(b));
-            let (e, f) = (h.sub(self.x.add(self.y).square()), z.add(z).add(g));
-            Self { x: e.mul(f), y: g.mul(h), z: f.mul(g), t: e.mul(h) }
+            let e = h.wide().sub(self.x.add(self.y).wide_square());
+            let f = self.z.square().twice().add(g.wide());
+            Self { x: e.wide_mul(f), y: g.wide_mul(h), t: e.mul(h), z: f.mul(g) }
         })
     }
 
@@ -180,12 +198,14 @@ impl<V: Lanes> Point<V> {
     /// x or y zero.
     pub(super) fn lanes_cancel(mut self) -> bool {
         for distance in (0..V::COUNT.ilog2()).map(|bit| 1 << bit) {
-            let [x, y, z, t] = [self.x, self.y, self.z, self.t].map(|c| c.swap_lanes(distance));
-            self = self.add(&Self { x, y, z, t });
+            self = self.add(&Self::new(
+                compiled_for!(V, self.coordinates()).map(|c| c.swap_lanes(distance)),
+            ));
         }
+        let [x, y, z, _] = compiled_for!(V, self.coordinates());
         let is_zero = |coordinate: Coordinate<V>| coordinate.equals(Coordinate::zero());
         // No point has z = 0, or x = y = 0. But zeros are what a fault would decay to.
-        (is_zero(self.x) ^ is_zero(self.y)) & !is_zero(self.z) == V::ALL
+        (is_zero(x) ^ is_zero(y)) & !is_zero(z) == V::ALL
     }
 }
 
@@ -194,9 +214,8 @@ pub(super) fn normalise<V: Lanes>(points: &mut [Point<V>]) {
     let scales = invert_each(points.iter().map(|point| point.z).collect());
     compiled_for!(V, {
         for (point, scale) in points.iter_mut().zip(scales) {
-            let Point { x, y, t, .. } = *point;
-            *point =
-                Point { x: x.mul(scale), y: y.mul(scale), z: Coordinate::one(), t: t.mul(scale) };
+            let [x, y, _, t] = point.coordinates();
+            *point = Point::new([x.mul(scale), y.mul(scale), Coordinate::one(), t.mul(scale)]);
         }
     })
 }
@@ -210,7 +229,8 @@ pub(super) fn double_and_encode<V: Lanes>(points: &[Point<V>]) -> Vec<[u8; POINT
     compiled_for!(V, {
         let (zero, i) = (Coordinate::zero(), Coordinate::constant(ROOT_OF_MINUS_ONE));
         let (mut doubles, mut denominators) = (Vec::new(), Vec::new());
-        for &Point { x, y, z, t } in points {
+        for point in points {
+            let [x, y, z, t] = point.coordinates();
             let (zz, dtt) = (z.square(), t.square().mul(Coordinate::constant(D)));
             let (e, f, g, h) =
                 (x.mul(y.add(y)), zz.add(dtt), y.square().add(x.square()), zz.sub(dtt));

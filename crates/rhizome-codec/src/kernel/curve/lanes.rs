@@ -40,7 +40,7 @@ pub(super) trait Lanes: Copy {
     fn replace(self, lanes: Mask, other: Self) -> Self;
 
     /// The product modulo 2^255 − 19 of numbers in five limbs below 2^51 + 2^18. The limbs of the
-    /// result have not been carried.
+    /// result have not been carried, and are below 3 · 2^58.
     fn product(a: &[Self; 5], b: &[Self; 5]) -> [Self; 5];
     /// As `product`.
     fn square(a: &[Self; 5]) -> [Self; 5];

@@ -81,17 +81,17 @@ pub(crate) struct Commitments(CommitmentCombs);
 impl Commitments {
     /// Nothing if this thread uses the portable kernel.
     pub(crate) fn new(points: &Points) -> Option<Self> {
-        with_lanes!(V => Self(CommitmentCombs::of_commitments::<V>(&points.0)))
+        with_lanes!(V => Self(CommitmentCombs::new::<V>(&points.0)))
     }
 }
 
-/// Tables of the multiples of fixed points, 16 KB for each.
+/// Tables of the multiples of fixed points, at most 36 KB for each.
 pub(crate) struct Generators(GeneratorCombs);
 
 impl Generators {
     /// Nothing if this thread uses the portable kernel.
     pub(crate) fn new(points: &Points) -> Option<Self> {
-        with_lanes!(V => Self(GeneratorCombs::of_generators::<V>(&points.0)))
+        with_lanes!(V => Self(GeneratorCombs::new::<V>(&points.0)))
     }
 
     /// Whether `<row, G> = Σ multiplier · point`, for a row no wider than the generators and

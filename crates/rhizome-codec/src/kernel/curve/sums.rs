@@ -12,13 +12,18 @@ use super::edwards::{Affine, Point, normalise};
 use super::lanes::{Lanes, MAX_LANES};
 use crate::field::{Element, ORDER};
 
-/// A generator's scalar is cut into eight words, one for each tooth.
-const WORD_BITS: usize = 32;
-const GENERATOR_TEETH: usize = 8;
+/// A generator's scalar is cut into five words, each with a tooth. The words are about as long as the
+/// commitments' multipliers, whose doublings they share.
+const WORD_BITS: usize = 51;
+const WORDS: usize = 5;
+/// One more tooth doubles a table, and the time to build it for a new producer.
+const MAX_TEETH: usize = 10;
 /// A commitment's multiplier is short, so each tooth is another commitment. A generation's combs
 /// serve about three checks, which do not pay for larger ones.
 const COMMITMENT_TEETH: usize = 4;
-const MAX_COLUMNS: usize = 3 * WORD_BITS;
+/// The signs of so many columns are gathered at once.
+const GROUP: usize = 32;
+const MAX_COLUMNS: usize = 3 * GROUP;
 
 /// The identity, made ready to be added.
 const NO_ENTRY: Triple = Triple::small(1, 1, 0);
@@ -26,79 +31,98 @@ const NO_ENTRY: Triple = Triple::small(1, 1, 0);
 /// Combs of one size, one after another. An entry is `Σ ± tooth`, with the signs in the bits of its
 /// index. The last sign is always plus: the other sums are these entries negated.
 #[derive(Clone)]
-pub(super) struct Combs<const TEETH: usize>(Vec<Triple>);
+struct Combs {
+    teeth: usize,
+    entries: Vec<Triple>,
+}
 
-impl<const TEETH: usize> Combs<TEETH> {
-    const ENTRIES: usize = 1 << (TEETH - 1);
-
-    /// Makes `count` combs. `teeth` gives those of a vector of combs, from the number of the first.
-    fn new<V: Lanes>(count: usize, teeth: impl Fn(usize) -> [Point<V>; TEETH]) -> Self {
-        let mut sums = Vec::with_capacity(count.div_ceil(V::COUNT) * Self::ENTRIES);
-        for teeth in (0..count).step_by(V::COUNT).map(teeth) {
-            let (lower, first) = (&teeth[..TEETH - 1], sums.len());
-            sums.push(lower.iter().fold(teeth[TEETH - 1], |sum, tooth| sum.sub(tooth)));
-            for minus_to_plus in lower.iter().map(Point::double) {
+impl Combs {
+    /// Gives each comb so many `teeth` of the points, and the last one the identity where they end.
+    fn new<V: Lanes>(points: &[Affine], teeth: usize) -> Self {
+        let (count, len) = (points.len().div_ceil(teeth), 1 << (teeth - 1));
+        let mut sums = Vec::with_capacity(count.div_ceil(V::COUNT) * len);
+        for points in points.chunks(V::COUNT * teeth) {
+            let tooth = |t| Point::<V>::gather(|lane| points.get(lane * teeth + t));
+            let (lower, first) = ((0..teeth - 1).map(tooth), sums.len());
+            sums.push(lower.clone().fold(tooth(teeth - 1), |sum, tooth| sum.sub(&tooth)));
+            for minus_to_plus in lower.map(|tooth| tooth.double()) {
                 (first..sums.len()).for_each(|at| sums.push(sums[at].add(&minus_to_plus)));
             }
         }
         normalise(&mut sums);
-        let mut entries = vec![NO_ENTRY; count * Self::ENTRIES];
-        let vectors = entries.chunks_mut(V::COUNT * Self::ENTRIES);
-        for (entries, sums) in vectors.zip(sums.chunks(Self::ENTRIES)) {
+        let mut entries = vec![NO_ENTRY; count * len];
+        for (entries, sums) in entries.chunks_mut(V::COUNT * len).zip(sums.chunks(len)) {
             for (index, sum) in sums.iter().enumerate() {
                 let lanes = compiled_for!(V, Triple::split(sum.addend()));
-                let combs = entries.chunks_mut(Self::ENTRIES);
-                combs.zip(&lanes).for_each(|(comb, lane)| comb[index] = *lane);
+                entries.chunks_mut(len).zip(&lanes).for_each(|(comb, lane)| comb[index] = *lane);
             }
         }
-        Self(entries)
+        Self { teeth, entries }
     }
 
     fn iter(&self) -> impl Iterator<Item = &[Triple]> {
-        self.0.chunks_exact(Self::ENTRIES)
+        self.entries.chunks_exact(1 << (self.teeth - 1))
     }
 }
 
-/// For each generator `G`, a comb with the teeth `2^(32 t) · 2 G`.
-pub(super) type GeneratorCombs = Combs<GENERATOR_TEETH>;
-pub(super) type CommitmentCombs = Combs<COMMITMENT_TEETH>;
+/// The teeth are `2^(51 w) · 2 G` for each word `w` of each generator `G`, in that order.
+pub(super) struct GeneratorCombs(Combs);
 
 impl GeneratorCombs {
-    pub(super) fn of_generators<V: Lanes>(points: &[Affine]) -> Self {
-        Self::new(points.len(), |first| {
-            let mut teeth = [Point::<V>::gather(|lane| points.get(first + lane)).double(); _];
-            for t in 1..GENERATOR_TEETH {
-                teeth[t] = (0..WORD_BITS).fold(teeth[t - 1], |point, _| point.double());
+    pub(super) fn new<V: Lanes>(points: &[Affine]) -> Self {
+        let mut shifted = Vec::new();
+        for points in points.chunks(V::COUNT) {
+            let mut point = Point::<V>::gather(|lane| points.get(lane)).double();
+            shifted.push(point);
+            for _ in 1..WORDS {
+                (0..WORD_BITS).for_each(|_| point = point.double());
+                shifted.push(point);
             }
-            teeth
-        })
+        }
+        normalise(&mut shifted);
+        let shifted = Vec::from_iter(shifted.iter().map(Point::scatter));
+        let tooth = |at: usize| {
+            let (generator, word) = (at / WORDS, at % WORDS);
+            shifted[generator / V::COUNT * WORDS + word][generator % V::COUNT]
+        };
+        let teeth = Vec::from_iter((0..points.len() * WORDS).map(tooth));
+        // The fewest whole vectors of combs, and then the smallest combs that fill them.
+        let combs = teeth.len().div_ceil(MAX_TEETH).next_multiple_of(MAX_LANES);
+        Self(Combs::new::<V>(&teeth, teeth.len().div_ceil(combs)))
     }
 }
 
+#[derive(Clone)]
+pub(super) struct CommitmentCombs(Combs);
+
 impl CommitmentCombs {
-    pub(super) fn of_commitments<V: Lanes>(points: &[Affine]) -> Self {
-        Self::new(points.len().div_ceil(COMMITMENT_TEETH), |first| {
-            std::array::from_fn(|t| {
-                Point::<V>::gather(|lane| points.get((first + lane) * COMMITMENT_TEETH + t))
-            })
-        })
+    pub(super) fn new<V: Lanes>(points: &[Affine]) -> Self {
+        Self(Combs::new::<V>(points, COMMITMENT_TEETH))
     }
 }
 
 /// Whether `<row, G> = Σ multiplier · commitment`. It tests twice that equation.
 pub(super) fn are_equal<V: Lanes>(
-    generators: &GeneratorCombs,
+    GeneratorCombs(generators): &GeneratorCombs,
     row: &[Element],
     generations: &[(&CommitmentCombs, &[i128])],
 ) -> bool {
     let mut terms = Vec::with_capacity(row.len() + generations.len() * MAX_LANES);
+    // The columns of a commitment add up to one more than its doubled multiplier, and these take that off.
+    let mut corrections = Vec::with_capacity(generations.len() * MAX_LANES);
     compiled_for!(V, {
-        for (comb, &scalar) in generators.iter().zip(row) {
-            terms.push(Term::of_generator(comb, scalar));
+        // A generator's teeth may lie in two combs, and only all five together can stand for zero.
+        // So the row is padded until it ends where a comb does, or the combs end.
+        let padding = std::iter::repeat(&[0; 4]);
+        let scalars = row.iter().chain(padding).take(row.len().next_multiple_of(generators.teeth));
+        let words = Vec::from_iter(scalars.map(|&scalar| signs_of(scalar)));
+        for (comb, teeth) in generators.iter().zip(words.as_flattened().chunks(generators.teeth)) {
+            terms.push(Term::new(comb, teeth, WORD_BITS));
         }
-        for (combs, multipliers) in generations {
+        for (CommitmentCombs(combs), multipliers) in generations {
             for (comb, multipliers) in combs.iter().zip(multipliers.as_chunks().0) {
                 terms.push(Term::of_commitments(comb, multipliers));
+                corrections.extend(comb.last());
             }
         }
     });
@@ -111,20 +135,18 @@ pub(super) fn are_equal<V: Lanes>(
         sum = sum.double();
         add_entries(&mut sum, begun, |term| {
             // Between two checks a node pushes much of the combs out of the cache.
-            term.entry(term.signs[column.saturating_sub(1)]).0.prefetch();
-            term.entry(term.signs[column])
+            term.entry(column.saturating_sub(1)).0.prefetch();
+            term.entry(column)
         });
     }
-    // The columns of a commitment add up to one more than its doubled multiplier.
-    longest_first.retain(|term| term.comb.len() == CommitmentCombs::ENTRIES);
-    add_entries(&mut sum, &longest_first, |term| term.entry(0));
+    add_entries(&mut sum, &corrections, |&entry| (entry, true));
     sum.lanes_cancel()
 }
 
-fn add_entries<'a, V: Lanes>(
+fn add_entries<'a, V: Lanes, T>(
     sum: &mut Point<V>,
-    terms: &[&Term<'a>],
-    entry: impl Fn(&Term<'a>) -> (&'a Triple, bool),
+    terms: &[T],
+    entry: impl Fn(&T) -> (&'a Triple, bool),
 ) {
     compiled_for!(V, {
         for terms in terms.chunks(V::COUNT) {
@@ -138,60 +160,61 @@ fn add_entries<'a, V: Lanes>(
     })
 }
 
+/// The words of `k`, written as `Σ ± 2^i` over 255 places. A one is a plus, and the bits above a
+/// word's 51 mean nothing.
+#[inline(always)]
+fn signs_of(mut k: Element) -> [u128; WORDS] {
+    // Only odd numbers have this form, and adding ℓ does not change the element.
+    let (is_even, mut carry) = (!k[0] & 1, false);
+    for (word, order) in k.iter_mut().zip(ORDER) {
+        (*word, carry) = word.carrying_add(order * is_even, carry);
+    }
+    // The signs are the bits of (k − 1) / 2 + 2^254.
+    let [a, b, c, d] = k;
+    [a >> 1, a >> 52 | b << 12, b >> 39 | c << 25, c >> 26 | d << 38, d >> 13 | 1 << 50]
+        .map(u128::from)
+}
+
 /// A comb and the multipliers of its teeth.
 struct Term<'a> {
     comb: &'a [Triple],
     columns: usize,
-    /// For each column, a bit for each tooth. One is plus.
-    signs: [u8; MAX_COLUMNS],
+    /// For each column, twice the index of its entry, plus one if the entry is to be negated.
+    picks: [u16; MAX_COLUMNS],
 }
 
 impl<'a> Term<'a> {
-    /// `k · 2 G`, with `k` written as `Σ ± 2^i` over all 256 places.
-    #[inline(always)]
-    fn of_generator(comb: &'a [Triple], mut k: Element) -> Self {
-        // Only odd numbers have this form, and adding ℓ does not change the element.
-        let (is_even, mut carry) = (!k[0] & 1, false);
-        for (word, order) in k.iter_mut().zip(ORDER) {
-            (*word, carry) = word.carrying_add(order * is_even, carry);
-        }
-        // The signs are the bits of (k − 1) / 2 + 2^255.
-        let mut teeth = [0; GENERATOR_TEETH];
-        for (word, above) in [k[1], k[2], k[3], 1].into_iter().enumerate() {
-            let bits = u128::from(k[word] >> 1 | above << 63);
-            (teeth[2 * word], teeth[2 * word + 1]) = (bits, bits >> WORD_BITS);
-        }
-        Self::new(comb, teeth, WORD_BITS)
-    }
-
     /// `Σ (1 − 2 m) · C`, for multipliers `m` within ±2^95. In `n` columns, the signs of `1 − 2 m`
     /// are the bits of `2^(n − 1) − m`.
     #[inline(always)]
     fn of_commitments(comb: &'a [Triple], multipliers: &[i128; COMMITMENT_TEETH]) -> Self {
         let magnitudes = multipliers.iter().fold(0, |all, m| all | m.unsigned_abs());
         let bits = (u128::BITS - magnitudes.leading_zeros()) as usize;
-        Self::new(comb, multipliers.map(|m| ((1 << bits) - m) as u128), bits + 1)
+        Self::new(comb, &multipliers.map(|m| ((1 << bits) - m) as u128), bits + 1)
     }
 
     /// Gathers the bits of the teeth by column.
     #[inline(always)]
-    fn new<const TEETH: usize>(comb: &'a [Triple], teeth: [u128; TEETH], columns: usize) -> Self {
-        let mut signs = [0; MAX_COLUMNS];
-        let words = &mut signs.as_chunks_mut::<WORD_BITS>().0[..columns.div_ceil(WORD_BITS)];
-        for (word, signs) in words.iter_mut().enumerate() {
-            let teeth = teeth.map(|bits| (bits >> (word * WORD_BITS)) as u32);
-            for (column, signs) in signs.iter_mut().enumerate() {
-                *signs = (0..TEETH).fold(0, |bits, t| bits | (teeth[t] >> column & 1) << t) as u8;
+    fn new(comb: &'a [Triple], teeth: &[u128], columns: usize) -> Self {
+        let mut picks = [0; MAX_COLUMNS];
+        let (lower, last) = (&teeth[..teeth.len() - 1], teeth[teeth.len() - 1]);
+        let groups = &mut picks.as_chunks_mut::<GROUP>().0[..columns.div_ceil(GROUP)];
+        for (group, picks) in groups.iter_mut().enumerate() {
+            // Where the last sign is minus, the entry with all the opposite signs is negated.
+            for bits in lower.iter().rev().map(|tooth| tooth ^ !last).chain([!last]) {
+                let bits = (bits >> (group * GROUP)) as u32;
+                for (column, pick) in picks.iter_mut().enumerate() {
+                    *pick = *pick << 1 | (bits >> column & 1) as u16;
+                }
             }
         }
-        Self { comb, columns, signs }
+        Self { comb, columns, picks }
     }
 
-    /// The entry for these signs, and whether it is to be negated.
+    /// The entry of a column, and whether it is to be negated.
     #[inline(always)]
-    fn entry(&self, signs: u8) -> (&'a Triple, bool) {
-        let (signs, entries) = (usize::from(signs), self.comb.len());
-        let is_negated = signs & entries == 0;
-        (&self.comb[(signs ^ usize::from(is_negated).wrapping_neg()) & (entries - 1)], is_negated)
+    fn entry(&self, column: usize) -> (&'a Triple, bool) {
+        let pick = usize::from(self.picks[column]);
+        (&self.comb[pick / 2], pick % 2 == 1)
     }
 }

@@ -126,6 +126,11 @@ fn coordinates_match_big_integers_up_to_the_limb_bound() {
             check(a.sub(b), big_a.sub_mod(&big_b, &P));
             check(a.mul(b), big_a.mul_mod(&big_b, &P));
             check(a.square(), big_a.mul_mod(&big_a, &P));
+            let (ab, bb) = (big_a.mul_mod(&big_b, &P), big_b.mul_mod(&big_b, &P));
+            check(a.wide_mul(b).add(b.wide_square()), ab.add_mod(&bb, &P));
+            check(a.wide_mul(b).sub(b.wide_square()), ab.sub_mod(&bb, &P));
+            check(Coordinate::zero().wide().sub(a.wide_mul(b)), ab.neg_mod(&P));
+            check(a.twice().sub(b.wide_square()), big_a.double_mod(&P).sub_mod(&bb, &P));
             // Results must be fit to go in again.
             check(a.mul(b).sub(b.square()).sub(a.sub(b).mul(b)), U256::ZERO);
             if round % 20 == 0 {
@@ -168,10 +173,10 @@ fn the_fixed_side_matches_dalek_at_any_width() {
     with_each_kernel(|rng| {
         let power = |bits| (0..bits).fold(Scalar::ONE, |power, _| power + power);
         let mut edges = vec![Scalar::ZERO, -Scalar::ONE, -power(1)];
-        for bits in [0, 1, 31, 32, 63, 64, 128, 224, 252] {
+        for bits in [0, 1, 31, 32, 51, 52, 63, 64, 102, 103, 128, 154, 205, 224, 252] {
             edges.extend([power(bits), power(bits) - Scalar::ONE]);
         }
-        for width in [1, 7, 8, 9, 42, MAX_WIDTH] {
+        for width in [1, 2, 7, 8, 9, 17, 42, 44, MAX_WIDTH] {
             let points = awkward_points(width, rng);
             let generators = tables(&decoded(&points));
             for round in 0..3 * edges.len() {
@@ -226,7 +231,7 @@ fn all_four_representatives_of_an_element_are_equal() {
         );
         assert_eq!(i.square().equals(zero.sub(one)), V::ALL);
         let points = decoded(&awkward_points(V::COUNT, rng));
-        let Point { x, y, .. } = Point::<V>::gather(|lane| points.0.get(lane));
+        let [x, y, ..] = Point::<V>::gather(|lane| points.0.get(lane)).coordinates();
         // The point plus each of the points of order 1, 2 and 4.
         let (ix, iy) = (i.mul(x), i.mul(y));
         let coset = [(x, y), (zero.sub(x), zero.sub(y)), (iy, ix), (zero.sub(iy), zero.sub(ix))];
