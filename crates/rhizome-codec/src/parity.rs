@@ -6,10 +6,10 @@
 
 use std::ops::Range;
 
-use reed_solomon_simd::ReedSolomonEncoder;
 use reed_solomon_simd::engine::{
     DefaultEngine, Engine, GF_MODULUS, GfElement, ShardsRefMut, tables, utils,
 };
+use reed_solomon_simd::rate::{DefaultRateEncoder, RateEncoder};
 
 use crate::{Geometry, ParityError};
 
@@ -84,7 +84,34 @@ pub fn restore(
 
 /// Builds the code's tables, which would otherwise delay the first block.
 pub fn prepare_parity() {
-    DefaultEngine::new();
+    Fastest::new();
+}
+
+/// The library's engine, or ours where the processor can run it. They give the same bytes.
+struct Fastest(Box<dyn Engine>);
+
+impl Fastest {
+    fn new() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(engine) = crate::kernel::gfni::Gfni::detect() {
+            return Self(Box::new(engine));
+        }
+        Self(Box::new(DefaultEngine::new()))
+    }
+}
+
+impl Engine for Fastest {
+    fn fft(&self, data: &mut ShardsRefMut, pos: usize, size: usize, used: usize, skew: usize) {
+        self.0.fft(data, pos, size, used, skew);
+    }
+
+    fn ifft(&self, data: &mut ShardsRefMut, pos: usize, size: usize, used: usize, skew: usize) {
+        self.0.ifft(data, pos, size, used, skew);
+    }
+
+    fn mul(&self, runs: &mut [[u8; RUN_BYTES]], log: GfElement) {
+        self.0.mul(runs, log);
+    }
 }
 
 /// Codes the sources, with zeros for any that are missing, and shows `take` each slice of the
@@ -94,8 +121,13 @@ fn encode(
     sources: &[Option<&Share<impl AsRef<[u8]>>>],
     mut take: impl FnMut(Range<usize>, &[&[u8]]),
 ) -> Result<(), ParityError> {
-    let mut encoder =
-        ReedSolomonEncoder::new(geometry.sources(), geometry.parity_count(), SLICE_BYTES)?;
+    let mut encoder = DefaultRateEncoder::new(
+        geometry.sources(),
+        geometry.parity_count(),
+        SLICE_BYTES,
+        Fastest::new(),
+        None,
+    )?;
     let mut scratch = Vec::new();
     for start in (0..geometry.parity_len()).step_by(SLICE_BYTES) {
         let slice = start..geometry.parity_len().min(start + SLICE_BYTES);
@@ -118,7 +150,7 @@ fn encode(
 /// unused parity, and `S` at all the first points. A polynomial of degree below `span` then has the
 /// values `residue · Λ` at the first points, and `source · Λ' · S` at the missing ones.
 struct Solver {
-    engine: DefaultEngine,
+    engine: Fastest,
     span: usize,
     /// Points, each with the logarithm of the factor that its value is to be multiplied by.
     residues: Vec<(usize, GfElement)>,
@@ -145,7 +177,7 @@ impl Solver {
         let factor = |point, logarithm: i32| (point, logarithm.rem_euclid(order) as GfElement);
         let divided = |at| factor(at, -log_at(at, &first) - log_at(at, &erased));
         Self {
-            engine: DefaultEngine::new(),
+            engine: Fastest::new(),
             span,
             residues: parity.iter().map(|&at| factor(at, log_at(at, &erased))).collect(),
             missing: missing.map(divided).collect(),

@@ -9,10 +9,11 @@ use std::mem::transmute;
 use std::ops::Range;
 
 use super::limbs::{
-    Factors, LINES, Limbs, Lines, ORDER, ORDER_NEGATED_INVERSE, Vector, WEIGHT_OFFSET, Weights,
+    Factors, LINES, Limbs, Lines, MAX_WEIGHT_BITS, ORDER, ORDER_NEGATED_INVERSE, Vector, Weights,
     groups,
 };
 use super::residues::{PRIME, PRIME_INVERSE, Residues};
+use super::winograd::{NARROW_BITS, Row, narrow_lines};
 use super::{Instructions, Kernel};
 
 const HALF_BITS: i32 = 26;
@@ -82,9 +83,9 @@ pub(super) fn combine(
     }
 }
 
-/// A weighted sum is not reduced. Each of its twelve half limbs multiplies `scale`, shifted to that
+/// A weighted sum is not reduced. Each half of its six columns multiplies `scale`, shifted to that
 /// half's place modulo ℓ, which leaves only two halves to reduce.
-#[target_feature(enable = "avx2")]
+#[target_feature(enable = "avx2,fma")]
 pub(super) fn transform(
     scale: Limbs,
     weights: &[Weights],
@@ -94,40 +95,68 @@ pub(super) fn transform(
     width: usize,
 ) {
     let (add, times) = (|a, b| _mm256_add_epi64(a, b), |a, b| _mm256_mul_epu32(a, b));
-    let scales: [_; 12] = std::array::from_fn(|half| {
-        let Limbs(limbs) = scale.shifted((half as u32 + 2) * HALF_BITS as u32);
-        halves(|i| splat(limbs[i]))
+    let scales = [0, 1, 2, 3, 4, 5].map(|column| {
+        [0, 32].map(|half| {
+            let Limbs(limbs) = scale.shifted(2 * HALF_BITS as u32 + column * NARROW_BITS + half);
+            halves(|i| splat(limbs[i]))
+        })
     });
-    let add_term = |columns: &mut [__m256i; 12], weight, halves: &[__m256i; 10]| {
-        let (low, high) = (opaque(even(weight)), opaque(odd(weight)));
-        unroll!(i in halves {
-            columns[i] = opaque(add(columns[i], times(low, halves[i])));
-            columns[i + 1] = opaque(add(columns[i + 1], times(high, halves[i])));
-        });
+    // A weight and a limb then add up to within ±2^51. A limb becomes a float as the mantissa of
+    // 2^52, which the weight takes off again.
+    const EXPONENT: f64 = (1_u64 << 52) as f64;
+    let row = |weights| {
+        Row::new(weights, terms, -1 << MAX_WEIGHT_BITS, |weight| weight as f64 - EXPONENT)
     };
-    let mut lines = [[splat(0); 10]; LINES];
+    let (zeros, rows) = (row(&[0; LINES]), Vec::from_iter(weights.iter().map(row)));
+    let lines = &mut [Vector::default(); LINES][..terms.next_multiple_of(2)];
     for quad in groups(0..width, 4) {
-        let (strip, side, mut offset) = (quad / 2, quad % 2, [splat(0); 12]);
-        for (line, Vector(limbs)) in lines.iter_mut().zip(&from.0[strip][..terms]) {
-            *line = halves(|i| load(limbs, i, side));
+        let (strip, side) = (quad / 2, quad % 2);
+        if side == 0 {
+            narrow_lines(&from.0[strip], lines, |limb| limb | EXPONENT.to_bits());
         }
-        let Vector(negated) = Vector::negated_sum(&from.0[strip], terms);
-        add_term(&mut offset, splat(WEIGHT_OFFSET), &halves(|i| load(&negated, i, side)));
-        for (weights, out) in weights.iter().zip(&mut to.0[strip]) {
-            let mut columns = offset;
-            for (&weight, line) in weights.iter().zip(&lines[..terms]) {
-                add_term(&mut columns, add(splat(weight as u64), splat(WEIGHT_OFFSET)), line);
-            }
-            let (mut scaled, mut carry) = ([splat(0); 20], splat(0));
-            for (&column, scale) in columns.iter().zip(&scales) {
-                let column = add(column, carry);
-                let half = opaque(even(column));
-                carry = odd(column);
-                unroll!(i in halves { scaled[i] = opaque(add(scaled[i], times(half, scale[i]))) });
-            }
+        let of_lines = paired_sum(&zeros, lines, side);
+        for (row, out) in rows.iter().zip(&mut to.0[strip]) {
+            let (columns, mut scaled) = (paired_sum(row, lines, side), [splat(0); 20]);
+            unroll!(i in [0, 1, 2, 3, 4, 5] {
+                let column = add(_mm256_sub_epi64(columns[i], of_lines[i]), splat(row.constant[i]));
+                unroll!(part in [0, 1] {
+                    let half = opaque(if part == 0 { column } else { _mm256_srli_epi64::<32>(column) });
+                    let scale = std::hint::black_box(&scales[i][part]);
+                    unroll!(j in halves { scaled[j] = opaque(add(scaled[j], times(half, scale[j]))) });
+                });
+            });
             reduce_columns::<2, _>(scaled, &mut out.0, side);
         }
     }
+}
+
+/// The columns of `Σ (w + y')(w' + y)`, each with a bias that depends only on the number of lines.
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+fn paired_sum(row: &Row<f64>, lines: &[Vector], side: usize) -> [__m256i; 6] {
+    let sum = |weight, limb| _mm256_add_pd(_mm256_set1_pd(weight), _mm256_castsi256_pd(limb));
+    let mut columns = [splat(0); 6];
+    for (weights, [Vector(first), Vector(second)]) in row.weights.iter().zip(lines.as_chunks().0) {
+        unroll!(i in limbs {
+            let (a, b) = (sum(weights[0], load(second, i, side)), sum(weights[1], load(first, i, side)));
+            let parts = split_product(a, b, (3_u128 << 102) as f64);
+            unroll!(j in [0, 1] { columns[i + j] = opaque(_mm256_add_epi64(columns[i + j], parts[j])) });
+        });
+    }
+    columns
+}
+
+/// With this added, the signed rest of a product is a whole number in the mantissa.
+pub(super) const LOW_BIAS: f64 = (3_u64 << 51) as f64;
+
+/// The parts of a product of whole numbers below and above 2^51, each as the bits of a float that has
+/// its bias added. The sum of the product and `high_bias` must be from 2^103 to 2^104.
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+pub(super) fn split_product(a: __m256d, b: __m256d, high_bias: f64) -> [__m256i; 2] {
+    let high = _mm256_fmadd_pd(a, b, _mm256_set1_pd(high_bias));
+    let low = _mm256_fmadd_pd(a, b, _mm256_sub_pd(_mm256_set1_pd(high_bias + LOW_BIAS), high));
+    [_mm256_castpd_si256(low), _mm256_castpd_si256(high)]
 }
 
 #[target_feature(enable = "avx2")]

@@ -5,9 +5,10 @@ use std::mem::transmute;
 use std::ops::Range;
 
 use super::limbs::{
-    Factors, LANES, LIMB_BITS, LIMB_MASK, Limbs, Lines, ORDER, ORDER_NEGATED_INVERSE, Vector,
-    WEIGHT_OFFSET, Weights, groups,
+    Factors, LANES, LIMB_BITS, LIMB_MASK, LINES, Limbs, Lines, MAX_WEIGHT_BITS, ORDER,
+    ORDER_NEGATED_INVERSE, Vector, Weights, groups,
 };
+use super::winograd::{NARROW_BITS, NARROW_MASK, Row, narrow_lines};
 use super::{Instructions, Kernel};
 
 pub(super) fn is_detected() -> bool {
@@ -39,7 +40,7 @@ pub(super) fn combine(
     }
 }
 
-/// A weighted sum is not reduced. Each of its six limbs multiplies `scale`, shifted to that limb's
+/// A weighted sum is not reduced. Each of its seven limbs multiplies `scale`, shifted to that limb's
 /// place modulo ℓ, which leaves only two limbs to reduce.
 #[target_feature(enable = "avx512ifma")]
 pub(super) fn transform(
@@ -50,22 +51,46 @@ pub(super) fn transform(
     to: &mut Lines,
     width: usize,
 ) {
-    let scales = [2, 3, 4, 5, 6, 7].map(|limbs| scale.shifted(limbs * LIMB_BITS));
+    let scales = [0, 1, 2, 3, 4, 5, 6].map(|i| scale.shifted(2 * LIMB_BITS + i * NARROW_BITS));
+    // The multiplier takes no signs.
+    let row = |weights| Row::new(weights, terms, 1 << MAX_WEIGHT_BITS, |weight| weight as u64);
+    let (zeros, rows) = (row(&[0; LINES]), Vec::from_iter(weights.iter().map(row)));
+    let lines = &mut [Vector::default(); LINES][..terms.next_multiple_of(2)];
     for strip in groups(0..width, LANES) {
-        let (lines, mut offset) = (&from.0[strip][..terms], Sums::new());
-        let Vector(negated) = Vector::negated_sum(&from.0[strip], terms);
-        offset.add_row(0, splat(WEIGHT_OFFSET), |j| load(negated[j]));
-        for (weights, out) in weights.iter().zip(&mut to.0[strip]) {
-            let mut sums = offset;
-            for (&weight, Vector(limbs)) in weights.iter().zip(lines) {
-                let weight = _mm512_add_epi64(splat(weight as u64), splat(WEIGHT_OFFSET));
-                sums.add_row(0, weight, |j| load(limbs[j]));
-            }
-            let (limbs, mut scaled) = (carry::<6>(&sums.columns()), Sums::new());
-            unroll!(i in [0, 1, 2, 3, 4, 5] { scaled.add_row(0, limbs[i], |j| splat(scales[i].0[j])) });
+        narrow_lines(&from.0[strip], lines, |limb| limb);
+        let of_lines = paired_sum(&zeros, lines);
+        for (row, out) in rows.iter().zip(&mut to.0[strip]) {
+            let (columns, mut scaled, mut carry) = (paired_sum(row, lines), Sums::new(), splat(0));
+            unroll!(i in [0, 1, 2, 3, 4, 5] {
+                let excess = _mm512_sub_epi64(of_lines[i], splat(row.constant[i]));
+                let column = _mm512_sub_epi64(columns[i], excess);
+                let limb = _mm512_add_epi64(_mm512_and_si512(column, splat(NARROW_MASK)), carry);
+                carry = _mm512_srli_epi64::<NARROW_BITS>(column);
+                scaled.add_row(0, limb, |j| splat(scales[i].0[j]));
+            });
+            scaled.add_row(0, carry, |j| splat(scales[6].0[j]));
             out.0 = scaled.reduce::<2>();
         }
     }
+}
+
+/// The columns of `Σ (w + y')(w' + y)`.
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+fn paired_sum(row: &Row<u64>, lines: &[Vector]) -> [__m512i; 6] {
+    let add = |a, b| _mm512_add_epi64(a, b);
+    let (mut columns, mut high) = ([splat(0); 6], [splat(0); 5]);
+    for (weights, [Vector(first), Vector(second)]) in row.weights.iter().zip(lines.as_chunks().0) {
+        unroll!(i in limbs {
+            let a = add(splat(weights[0]), load(second[i]));
+            let b = add(splat(weights[1]), load(first[i]));
+            columns[i] = _mm512_madd52lo_epu64(columns[i], a, b);
+            high[i] = _mm512_madd52hi_epu64(high[i], a, b);
+        });
+    }
+    // The multiplier splits a product at bit 52, so its high half counts twice in the next column.
+    unroll!(i in limbs { columns[i + 1] = add(columns[i + 1], add(high[i], high[i])) });
+    columns
 }
 
 #[target_feature(enable = "avx512ifma")]

@@ -22,11 +22,6 @@ pub(super) const ORDER_NEGATED_INVERSE: u64 = 0x5_1da3_1254_7e1b;
 /// A weight is within ± this power of two, so that it fits one limb.
 pub(crate) const MAX_WEIGHT_BITS: u32 = 50;
 
-/// The vector multipliers take no signs, so each weight has this added. One more term, the negated
-/// sum of all lines, takes it off again.
-#[cfg(target_arch = "x86_64")]
-pub(super) const WEIGHT_OFFSET: u64 = 1 << MAX_WEIGHT_BITS;
-
 /// A small integer for each line.
 pub(crate) type Weights = [i64; LINES];
 

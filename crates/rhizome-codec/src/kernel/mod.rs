@@ -16,6 +16,8 @@ mod avx2;
 #[cfg_attr(not(target_arch = "x86_64"), path = "no_curve.rs")]
 pub(crate) mod curve;
 #[cfg(target_arch = "x86_64")]
+pub(crate) mod gfni;
+#[cfg(target_arch = "x86_64")]
 mod ifma;
 mod limbs;
 mod portable;
@@ -24,6 +26,8 @@ mod rows;
 #[cfg(test)]
 mod tests;
 mod weighted;
+#[cfg(target_arch = "x86_64")]
+mod winograd;
 mod words;
 
 use std::cell::Cell;

@@ -7,7 +7,7 @@ use std::arch::x86_64::{_mm256_add_epi64 as add, _mm256_mul_epu32 as times, *};
 use std::mem::transmute;
 
 use super::lanes::{LIMB_BITS, Lanes, Mask};
-use crate::kernel::avx2::{opaque, splat, vectorise};
+use crate::kernel::avx2::{LOW_BIAS, opaque, splat, split_product, vectorise};
 
 #[derive(Clone, Copy)]
 pub(super) struct Avx2(__m256i);
@@ -103,8 +103,6 @@ impl Lanes for Avx2 {
 
 /// With this added, a product of two limbs is rounded to a multiple of 2^51.
 const HIGH_BIAS: f64 = (1_u128 << 103) as f64;
-/// With this added, the signed rest of that product is a whole number in the mantissa.
-const LOW_BIAS: f64 = (3_u64 << 51) as f64;
 
 #[inline]
 #[target_feature(enable = "avx2,fma")]
@@ -146,10 +144,9 @@ impl Columns {
     #[inline]
     #[target_feature(enable = "avx2,fma")]
     fn add_product(&mut self, column: usize, a: __m256d, b: __m256d) {
-        let high = _mm256_fmadd_pd(a, b, _mm256_set1_pd(HIGH_BIAS));
-        let low = _mm256_fmadd_pd(a, b, _mm256_sub_pd(_mm256_set1_pd(HIGH_BIAS + LOW_BIAS), high));
+        let [low, high] = split_product(a, b, HIGH_BIAS);
         for (column, part, bias) in [(column, low, LOW_BIAS), (column + 1, high, HIGH_BIAS)] {
-            self.sums[column] = opaque(add(self.sums[column], _mm256_castpd_si256(part)));
+            self.sums[column] = opaque(add(self.sums[column], part));
             self.biases[column] = self.biases[column].wrapping_add(bias.to_bits());
         }
     }
