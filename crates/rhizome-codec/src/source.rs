@@ -108,22 +108,6 @@ impl Source {
     }
 }
 
-/// The inverse of `unpack`. Says whether any bytes unpack to this row.
-pub(crate) fn pack(row: &[Element], piece: &mut [u8]) -> bool {
-    let (whole, nibbles) = piece.split_at_mut(WHOLE_BYTES * row.len());
-    let mut stray = 0;
-    for (out, element) in whole.as_chunks_mut::<WHOLE_BYTES>().0.iter_mut().zip(row) {
-        let [low @ .., top] = field::to_bytes(element);
-        (*out, stray) = (low, stray | top >> 4);
-    }
-    let (pairs, odd) = row.as_chunks();
-    let top = |element: &Element| (element[3] >> 56) as u8;
-    for (out, [first, second]) in nibbles.iter_mut().zip(pairs) {
-        *out = top(first) | top(second) << 4;
-    }
-    stray == 0 && odd.iter().all(|last| top(last) == 0)
-}
-
 fn assert_fits(bytes: &[u8], pieces: usize, width: usize) {
     assert!((1..=GENERATION_PIECES).contains(&pieces) && (1..=MAX_WIDTH).contains(&width));
     assert!(bytes.len() <= pieces * piece_capacity(width), "the bytes must fit the generation");

@@ -12,11 +12,11 @@ use std::cell::RefCell;
 
 use self::eliminate::Elimination;
 use self::exchange::Tableau;
-use crate::field::{self, Element};
+use crate::field;
 use crate::geometry::piece_capacity;
-use crate::kernel::{Limbs, Lines, Weights};
+use crate::kernel::{Limbs, Lines, Vector, Weights, store_source};
 use crate::recode::load_rows;
-use crate::{DecodeError, GENERATION_PIECES, Kernel, VerifiedPiece, source};
+use crate::{DecodeError, GENERATION_PIECES, Kernel, VerifiedPiece};
 
 thread_local! {
     /// Kept between decodes: freed, it can go back to the system and must be faulted in again. It
@@ -46,8 +46,9 @@ pub fn decode(rows: &[VerifiedPiece], byte_len: usize) -> Result<Vec<u8>, Decode
     }
     let capacity = piece_capacity(width);
     let (mut bytes, mut is_canonical) = (vec![0; pieces * capacity], true);
-    let pack = |index: usize, row: &[Element]| {
-        is_canonical &= source::pack(row, &mut bytes[index * capacity..][..capacity]);
+    let pack = |strip, numbers: &[usize], vectors: &[Vector]| {
+        is_canonical &=
+            store_source(numbers.iter().copied().zip(vectors), strip, width, &mut bytes);
     };
     SCRATCH.with_borrow_mut(|scratch| {
         solve(rows, width, scratch, pack).ok_or_else(|| {
@@ -65,12 +66,12 @@ pub fn decode(rows: &[VerifiedPiece], byte_len: usize) -> Result<Vec<u8>, Decode
     Ok(bytes)
 }
 
-/// Shows `take` each source piece with its number. Nothing if the rows are dependent.
+/// Shows `take` each strip of some source pieces at a time, with their numbers. Nothing if the rows are dependent.
 fn solve(
     rows: &[VerifiedPiece],
     width: usize,
     scratch: &mut Scratch,
-    mut take: impl FnMut(usize, &[Element]),
+    mut take: impl FnMut(usize, &[usize], &[Vector]),
 ) -> Option<()> {
     let (kernel, pieces) = (Kernel::current(), rows.len());
     let Scratch { known, solved, triangles } = scratch;
@@ -98,7 +99,8 @@ fn solve(
     };
     let weights: Vec<_> = open_rows.iter().map(right_side).collect();
     if !weights.is_empty() {
-        kernel.transform(Limbs::ONE, &weights, known, pieces, solved, width);
+        let keep = &mut |strip, sums: &[Vector]| solved.set_strip(strip, sums);
+        kernel.transform(Limbs::ONE, &weights, known, pieces, width, keep);
     }
     let matrix: Vec<_> = open_rows.iter().map(left_side).collect();
     let elimination = Elimination::new(&matrix, solved, width, triangles).ok()?;
@@ -108,28 +110,28 @@ fn solve(
     let product = elimination.product();
     let inverse = field::vartime_invert(&field::from_scalar(&(product * denominator)));
 
-    let mut elements = vec![[0; 4]; width];
     let unknowns = elimination.solve(inverse * denominator);
-    for (line, (unknown, &row)) in unknowns.into_iter().zip(&open_rows).enumerate() {
-        let column = open_columns[unknown];
-        solved.store(line, &mut elements);
-        take(column, &elements);
+    let unknowns: Vec<_> = unknowns.into_iter().map(|unknown| open_columns[unknown]).collect();
+    for (line, (&column, &row)) in unknowns.iter().zip(&open_rows).enumerate() {
         known.copy_line(row, solved, line);
         lines[column] = row;
     }
 
     let weights_of = |row| {
         let mut weights = Weights::default();
-        (0..pieces).for_each(|column| weights[lines[column]] = tableau.get(row, column));
+        lines[..pieces]
+            .iter()
+            .zip(tableau.row(row))
+            .for_each(|(&line, entry)| weights[line] = entry);
         weights
     };
     let weights: Vec<_> = tableau.pivots().iter().map(|pivot| weights_of(pivot.row)).collect();
     let r = Limbs::ONE.to_scalar();
     let scale = Limbs::from_scalar(&(inverse * product * r * r));
-    kernel.transform(scale, &weights, known, pieces, solved, width);
-    for (line, pivot) in tableau.pivots().iter().enumerate() {
-        solved.store(line, &mut elements);
-        take(pivot.column, &elements);
-    }
+    let exchanged: Vec<_> = tableau.pivots().iter().map(|pivot| pivot.column).collect();
+    kernel.transform(scale, &weights, known, pieces, width, &mut |strip, sums| {
+        take(strip, &unknowns, solved.strip(strip));
+        take(strip, &exchanged, sums);
+    });
     Some(())
 }

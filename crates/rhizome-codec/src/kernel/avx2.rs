@@ -91,8 +91,8 @@ pub(super) fn transform(
     weights: &[Weights],
     from: &Lines,
     terms: usize,
-    to: &mut Lines,
     width: usize,
+    take: &mut dyn FnMut(usize, &[Vector]),
 ) {
     let (add, times) = (|a, b| _mm256_add_epi64(a, b), |a, b| _mm256_mul_epu32(a, b));
     let scales = [0, 1, 2, 3, 4, 5].map(|column| {
@@ -109,13 +109,14 @@ pub(super) fn transform(
     };
     let (zeros, rows) = (row(&[0; LINES]), Vec::from_iter(weights.iter().map(row)));
     let lines = &mut [Vector::default(); LINES][..terms.next_multiple_of(2)];
+    let sums = &mut [Vector::default(); LINES][..weights.len()];
     for quad in groups(0..width, 4) {
         let (strip, side) = (quad / 2, quad % 2);
         if side == 0 {
-            narrow_lines(&from.0[strip], lines, |limb| limb | EXPONENT.to_bits());
+            narrow_lines(&from.0[strip], lines, EXPONENT.to_bits());
         }
         let of_lines = paired_sum(&zeros, lines, side);
-        for (row, out) in rows.iter().zip(&mut to.0[strip]) {
+        for (row, out) in rows.iter().zip(&mut *sums) {
             let (columns, mut scaled) = (paired_sum(row, lines, side), [splat(0); 20]);
             unroll!(i in [0, 1, 2, 3, 4, 5] {
                 let column = add(_mm256_sub_epi64(columns[i], of_lines[i]), splat(row.constant[i]));
@@ -126,6 +127,9 @@ pub(super) fn transform(
                 });
             });
             reduce_columns::<2, _>(scaled, &mut out.0, side);
+        }
+        if side == 1 || 4 * quad + 4 >= width {
+            take(strip, sums);
         }
     }
 }

@@ -179,7 +179,6 @@ fn butterflies<const N: usize, const INVERSE: bool>(
     shards: [&mut [Run]; N],
     factors: &[Factor; N],
 ) {
-    #[expect(clippy::needless_range_loop, reason = "one index serves all the shards")]
     for at in 0..shards[0].len() {
         let mut runs = [_mm512_setzero_si512(); 8];
         unroll!(n in [0, 1, 2, 3, 4, 5, 6, 7] { if n < N { runs[n] = from_run(shards[n][at]) } });

@@ -48,18 +48,19 @@ pub(super) fn transform(
     weights: &[Weights],
     from: &Lines,
     terms: usize,
-    to: &mut Lines,
     width: usize,
+    take: &mut dyn FnMut(usize, &[Vector]),
 ) {
     let scales = [0, 1, 2, 3, 4, 5, 6].map(|i| scale.shifted(2 * LIMB_BITS + i * NARROW_BITS));
     // The multiplier takes no signs.
     let row = |weights| Row::new(weights, terms, 1 << MAX_WEIGHT_BITS, |weight| weight as u64);
     let (zeros, rows) = (row(&[0; LINES]), Vec::from_iter(weights.iter().map(row)));
     let lines = &mut [Vector::default(); LINES][..terms.next_multiple_of(2)];
+    let sums = &mut [Vector::default(); LINES][..weights.len()];
     for strip in groups(0..width, LANES) {
-        narrow_lines(&from.0[strip], lines, |limb| limb);
+        narrow_lines(&from.0[strip], lines, 0);
         let of_lines = paired_sum(&zeros, lines);
-        for (row, out) in rows.iter().zip(&mut to.0[strip]) {
+        for (row, out) in rows.iter().zip(&mut *sums) {
             let (columns, mut scaled, mut carry) = (paired_sum(row, lines), Sums::new(), splat(0));
             unroll!(i in [0, 1, 2, 3, 4, 5] {
                 let excess = _mm512_sub_epi64(of_lines[i], splat(row.constant[i]));
@@ -71,6 +72,7 @@ pub(super) fn transform(
             scaled.add_row(0, carry, |j| splat(scales[6].0[j]));
             out.0 = scaled.reduce::<2>();
         }
+        take(strip, sums);
     }
 }
 

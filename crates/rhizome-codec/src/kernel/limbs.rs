@@ -104,7 +104,14 @@ impl Limbs {
 /// Eight numbers, stored limb by limb so that one load fetches the same limb of all.
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(align(64))]
-pub(super) struct Vector(pub(super) [[u64; LANES]; 5]);
+pub(crate) struct Vector(pub(super) [[u64; LANES]; 5]);
+
+impl Vector {
+    #[inline]
+    pub(super) fn set(&mut self, lane: usize, value: Limbs) {
+        unroll!(limb in limbs { self.0[limb][lane] = value.0[limb] });
+    }
+}
 
 /// One number for each line, stored limb by limb.
 #[derive(Clone, Debug, Default)]
@@ -139,6 +146,15 @@ impl Lines {
         self.0.resize_with(self.0.len().max(len.div_ceil(LANES)), Default::default);
     }
 
+    /// Fills a strip of the first lines.
+    pub(crate) fn set_strip(&mut self, strip: usize, vectors: &[Vector]) {
+        self.0[strip][..vectors.len()].copy_from_slice(vectors);
+    }
+
+    pub(crate) fn strip(&self, strip: usize) -> &[Vector] {
+        &self.0[strip]
+    }
+
     pub(crate) fn copy_line(&mut self, line: usize, from: &Self, from_line: usize) {
         self.0.iter_mut().zip(&from.0).for_each(|(to, from)| to[line] = from[from_line]);
     }
@@ -151,8 +167,7 @@ impl Lines {
 
     #[inline]
     pub(crate) fn set(&mut self, line: usize, position: usize, value: Limbs) {
-        let vector = &mut self.0[position / LANES][line];
-        unroll!(limb in limbs { vector.0[limb][position % LANES] = value.0[limb] });
+        self.0[position / LANES][line].set(position % LANES, value);
     }
 }
 

@@ -34,9 +34,10 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use limbs::LINES;
-pub(crate) use limbs::{Factors, Limbs, Lines, MAX_WEIGHT_BITS, Weights};
+pub(crate) use limbs::{Factors, Limbs, Lines, MAX_WEIGHT_BITS, Vector, Weights};
 pub(crate) use portable::inner_product;
 use residues::Residues;
+pub(crate) use rows::store_source;
 pub(crate) use weighted::weighted_sum;
 
 thread_local! {
@@ -158,29 +159,29 @@ impl Kernel {
         }
     }
 
-    /// Sets line `i` of `to` to `scale · Σ weights[i][t] · from[t] / R²` over the first `terms` lines,
-    /// in the first `width` positions.
+    /// Works out `scale · Σ weights[i][t] · from[t] / R²` over the first `terms` lines, in the first
+    /// `width` positions. `take` is shown each strip's number and its sums, while they are in the nearest cache.
     pub(crate) fn transform(
         self,
         scale: Limbs,
         weights: &[Weights],
         from: &Lines,
         terms: usize,
-        to: &mut Lines,
         width: usize,
+        take: &mut dyn FnMut(usize, &[Vector]),
     ) {
         assert!(terms <= LINES);
         match self.0 {
-            Instructions::Portable => portable::transform(scale, weights, from, terms, to, width),
+            Instructions::Portable => portable::transform(scale, weights, from, terms, width, take),
             #[cfg(target_arch = "x86_64")]
             // SAFETY: this kernel was detected.
             Instructions::Avx2 => unsafe {
-                avx2::transform(scale, weights, from, terms, to, width)
+                avx2::transform(scale, weights, from, terms, width, take)
             },
             #[cfg(target_arch = "x86_64")]
             // SAFETY: this kernel was detected.
             Instructions::Ifma => unsafe {
-                ifma::transform(scale, weights, from, terms, to, width)
+                ifma::transform(scale, weights, from, terms, width, take)
             },
         }
     }

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use super::limbs::{
-    Factors, LIMB_BITS, LIMB_MASK, Limbs, Lines, ORDER, ORDER_NEGATED_INVERSE, Weights,
+    Factors, LANES, LIMB_BITS, LIMB_MASK, Limbs, Lines, ORDER, ORDER_NEGATED_INVERSE, Vector,
+    Weights,
 };
 use crate::field;
 
@@ -26,21 +27,25 @@ pub(super) fn transform(
     weights: &[Weights],
     from: &Lines,
     terms: usize,
-    to: &mut Lines,
     width: usize,
+    take: &mut dyn FnMut(usize, &[Vector]),
 ) {
     let short = |value| Limbs([value, 0, 0, 0, 0]);
+    let mut sums = vec![Vector::default(); weights.len()];
     for position in 0..width {
         let both = |term| {
             let value = from.get(term, position);
             [value, Limbs::from_element(&field::negate(&value.to_element()))]
         };
         let values: Vec<_> = (0..terms).map(both).collect();
-        for (line, weights) in weights.iter().enumerate() {
+        for (sum, weights) in sums.iter_mut().zip(weights) {
             let products = weights.iter().zip(&values).map(|(&weight, both)| {
                 (short(weight.unsigned_abs()), both[usize::from(weight < 0)])
             });
-            to.set(line, position, inner_product([(scale, inner_product(products))]));
+            sum.set(position % LANES, inner_product([(scale, inner_product(products))]));
+        }
+        if position % LANES == LANES - 1 || position == width - 1 {
+            take(position / LANES, &sums);
         }
     }
 }

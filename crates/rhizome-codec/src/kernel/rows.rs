@@ -60,6 +60,7 @@ impl Lines {
     }
 
     /// Reads a line from its start, modulo ℓ.
+    #[cfg(test)]
     pub(crate) fn store(&self, line: usize, elements: &mut [Element]) {
         let (whole, rest) = elements.as_chunks_mut();
         let mut last = [[0; 4]; LANES];
@@ -128,17 +129,47 @@ fn terms_of(combination: &Combination) -> Terms {
     terms
 }
 
-impl Vector {
-    /// The sum of the first `terms` lines of a strip, negated.
-    #[cfg(target_arch = "x86_64")]
-    pub(super) fn negated_sum(strip: &[Self; LINES], terms: usize) -> Self {
-        let (mut sum, mut all) = (Self::default(), Terms::default());
-        all[0][1] = ((1_u64 << terms) - 1) as u32;
-        with_words!(W => for lane in (0..LANES).step_by(W::COUNT) {
-            Numbers::<W>::signed_sum(strip, lane, &all).store(&mut sum, lane);
+/// Writes one strip of source pieces, each of which comes with its number, to their generation's bytes.
+/// Says whether those had room for all their bits.
+pub(crate) fn store_source<'a>(
+    vectors: impl Iterator<Item = (usize, &'a Vector)>,
+    strip: usize,
+    width: usize,
+    bytes: &mut [u8],
+) -> bool {
+    let (capacity, start) = (piece_capacity(width), strip * LANES);
+    let (count, mut stray) = (LANES.min(width - start), 0);
+    // The last element of an odd width has no nibble.
+    let rooms: [_; LANES] = std::array::from_fn(|lane| match lane {
+        _ if lane >= count => u64::MAX,
+        _ if lane >= count / 2 * 2 => 0,
+        _ => 0xf,
+    });
+    with_words!(W => for (piece, vector) in vectors {
+        let mut elements = [[0; 4]; LANES];
+        for lane in (0..LANES).step_by(W::COUNT) {
+            Numbers::<W>::load(vector, lane).to_elements(&mut elements[lane..]);
+        }
+        // Otherwise the compiler picks the bytes out of the vectors one by one.
+        let elements = std::hint::black_box(&elements);
+        let (whole, rest) = bytes[piece * capacity..][..capacity].split_at_mut(WHOLE_BYTES * width);
+        let mut nibbles = 0;
+        unroll!(lane in [0, 1, 2, 3, 4, 5, 6, 7] {
+            stray |= elements[lane][3] >> 56 & !rooms[lane];
+            nibbles |= elements[lane][3] >> 56 << (4 * lane);
         });
-        sum
-    }
+        let places = whole[WHOLE_BYTES * start..].as_chunks_mut::<WHOLE_BYTES>().0;
+        for (place, &[a, b, c, d]) in places.iter_mut().zip(elements) {
+            place[23..].copy_from_slice(&(d << 8).to_le_bytes());
+            place[..24].copy_from_slice([a, b, c].map(u64::to_le_bytes).as_flattened());
+        }
+        let (places, nibbles) = (&mut rest[start / 2..], (nibbles as u32).to_le_bytes());
+        match places.first_chunk_mut() {
+            Some(places) => *places = nibbles,
+            None => places.copy_from_slice(&nibbles[..count / 2]),
+        }
+    });
+    stray == 0
 }
 
 /// A number in each lane, in limbs that may be signed and too wide until they are carried.

@@ -153,7 +153,8 @@ fn transforms_match_dalek() {
                 for (index, value) in values.iter().enumerate() {
                     from.set(index / LEN, index % LEN, form(value));
                 }
-                kernel.transform(form(&scale), &weights, &from, terms, &mut to, LEN);
+                let take = &mut |strip, sums: &[Vector]| to.set_strip(strip, sums);
+                kernel.transform(form(&scale), &weights, &from, terms, LEN, take);
                 for (line, weights) in weights.iter().enumerate() {
                     (0..LEN)
                         .for_each(|at| assert_is(to.get(line, at), expected(weights, at), kernel));

@@ -12,7 +12,8 @@
 //! that depends on the lines alone: `y y'` and the offset's share. [`Row::constant`] takes off all
 //! that depends on the weights alone.
 
-use super::limbs::{LANES, LINES, MAX_WEIGHT_BITS, ORDER, Vector, Weights};
+use super::limbs::{LANES, LIMB_BITS, LINES, MAX_WEIGHT_BITS, ORDER, Vector, Weights};
+use super::words::{Words, with_words};
 
 /// A limb this wide leaves room to add a weight.
 pub(super) const NARROW_BITS: u32 = MAX_WEIGHT_BITS + 1;
@@ -55,24 +56,25 @@ impl<T> Row<T> {
     }
 }
 
-/// Writes lines in narrow limbs, each in the `form` in which the kernel multiplies.
-#[inline(always)]
-pub(super) fn narrow_lines(from: &[Vector], to: &mut [Vector], form: impl Fn(u64) -> u64) {
-    for (Vector(from), Vector(to)) in from.iter().zip(to) {
-        for lane in 0..LANES {
-            let limbs =
-                narrow([from[0][lane], from[1][lane], from[2][lane], from[3][lane], from[4][lane]]);
-            unroll!(i in limbs { to[i][lane] = form(limbs[i]) });
+/// Writes lines in narrow limbs, each with `bias` added.
+pub(super) fn narrow_lines(from: &[Vector], to: &mut [Vector], bias: u64) {
+    with_words!(W => for (Vector(from), Vector(to)) in from.iter().zip(to) {
+        for lane in (0..LANES).step_by(W::COUNT) {
+            let mut limbs = [W::splat(0); 5];
+            unroll!(i in limbs { limbs[i] = W::load(&from[i][lane..]) });
+            let limbs = narrow(limbs);
+            unroll!(i in limbs { limbs[i].add(W::splat(bias)).store(&mut to[i][lane..]) });
         }
-        // Otherwise the compiler vectorises across the lines, with gathers.
-        std::hint::black_box(());
-    }
+    });
 }
 
 /// For a number below 2^255.
 #[inline(always)]
-fn narrow(wide: [u64; 5]) -> [u64; 5] {
-    let mut limbs = [wide[0] & NARROW_MASK; 5];
-    unroll!(i in [1, 2, 3, 4] { limbs[i] = (wide[i - 1] >> (52 - i) | wide[i] << i) & NARROW_MASK });
+fn narrow<W: Words>(wide: [W; 5]) -> [W; 5] {
+    let mask = W::splat(NARROW_MASK);
+    let mut limbs = [wide[0].and(mask); 5];
+    unroll!(i in [1, 2, 3, 4] {
+        limbs[i] = wide[i - 1].right(LIMB_BITS - i as u32).add(wide[i].left(i as u32)).and(mask);
+    });
     limbs
 }

@@ -92,39 +92,36 @@ impl Lanes for Avx2 {
 
     #[inline(always)]
     fn product(a: &[Self; 5], b: &[Self; 5]) -> [Self; 5] {
-        detected!(product(a, b))
+        // As a function of its own this would not be inlined, and every operand would be copied.
+        detected!({
+            let (mut right, mut columns) = ([_mm256_setzero_pd(); 5], Columns::new());
+            unroll!(j in limbs { right[j] = to_float(b[j].0) });
+            unroll!(i in limbs {
+                let left = to_float(opaque(a[i].0));
+                unroll!(j in limbs { columns.add_product(i + j, left, right[j]) });
+            });
+            columns.fold()
+        })
     }
 
     #[inline(always)]
     fn square(a: &[Self; 5]) -> [Self; 5] {
-        detected!(square(a))
+        // Each product of two different limbs is made once and doubled.
+        detected!({
+            let (mut floats, mut columns) = ([_mm256_setzero_pd(); 5], Columns::new());
+            unroll!(i in limbs { floats[i] = to_float(a[i].0) });
+            unroll!(i in limbs { unroll!(j in limbs { if i < j {
+                columns.add_product(i + j, floats[i], floats[j]);
+            } }); });
+            columns.double();
+            unroll!(i in limbs { columns.add_product(2 * i, floats[i], floats[i]) });
+            columns.fold()
+        })
     }
 }
 
 /// With this added, a product of two limbs is rounded to a multiple of 2^51.
 const HIGH_BIAS: f64 = (1_u128 << 103) as f64;
-
-#[inline]
-#[target_feature(enable = "avx2,fma")]
-fn product(a: &[Avx2; 5], b: &[Avx2; 5]) -> [Avx2; 5] {
-    let (b, mut columns) = (b.map(|limb| to_float(limb.0)), Columns::new());
-    unroll!(i in limbs {
-        let a = to_float(opaque(a[i].0));
-        unroll!(j in limbs { columns.add_product(i + j, a, b[j]) });
-    });
-    columns.fold()
-}
-
-/// Each product of two different limbs is made once and doubled.
-#[inline]
-#[target_feature(enable = "avx2,fma")]
-fn square(a: &[Avx2; 5]) -> [Avx2; 5] {
-    let (a, mut columns) = (a.map(|limb| to_float(limb.0)), Columns::new());
-    unroll!(i in limbs { unroll!(j in limbs { if i < j { columns.add_product(i + j, a[i], a[j]) } }); });
-    columns.double();
-    unroll!(i in limbs { columns.add_product(2 * i, a[i], a[i]) });
-    columns.fold()
-}
 
 /// Signed sums, 51 bits apart. The sums take in the bits of floats as they are, and `biases` keeps
 /// count of what that adds. The compiler works the biases out.

@@ -184,13 +184,18 @@ impl<V: Lanes> Point<V> {
         Self { x: e.wide_mul(f), y: g.wide_mul(h), t: e.mul(h), z: f.mul(g) }
     }
 
-    pub(super) fn double(&self) -> Self {
+    pub(super) fn doubled(mut self) -> Self {
+        self.double();
+        self
+    }
+
+    pub(super) fn double(&mut self) {
         compiled_for!(V, {
             let (a, b) = (self.x.carry().wide_square(), self.y.carry().wide_square());
             let (g, h) = (a.sub(b), a.add(b));
             let e = h.wide().sub(self.x.add(self.y).wide_square());
             let f = self.z.square().twice().add(g.wide());
-            Self { x: e.wide_mul(f), y: g.wide_mul(h), t: e.mul(h), z: f.mul(g) }
+            *self = Self { x: e.wide_mul(f), y: g.wide_mul(h), t: e.mul(h), z: f.mul(g) }
         })
     }
 

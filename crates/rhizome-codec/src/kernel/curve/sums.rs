@@ -21,9 +21,6 @@ const MAX_TEETH: usize = 10;
 /// A commitment's multiplier is short, so each tooth is another commitment. A generation's combs
 /// serve about three checks, which do not pay for larger ones.
 const COMMITMENT_TEETH: usize = 4;
-/// The signs of so many columns are gathered at once.
-const GROUP: usize = 32;
-const MAX_COLUMNS: usize = 3 * GROUP;
 
 /// The identity, made ready to be added.
 const NO_ENTRY: Triple = Triple::small(1, 1, 0);
@@ -45,7 +42,7 @@ impl Combs {
             let tooth = |t| Point::<V>::gather(|lane| points.get(lane * teeth + t));
             let (lower, first) = ((0..teeth - 1).map(tooth), sums.len());
             sums.push(lower.clone().fold(tooth(teeth - 1), |sum, tooth| sum.sub(&tooth)));
-            for minus_to_plus in lower.map(|tooth| tooth.double()) {
+            for minus_to_plus in lower.map(Point::doubled) {
                 (first..sums.len()).for_each(|at| sums.push(sums[at].add(&minus_to_plus)));
             }
         }
@@ -72,10 +69,10 @@ impl GeneratorCombs {
     pub(super) fn new<V: Lanes>(points: &[Affine]) -> Self {
         let mut shifted = Vec::new();
         for points in points.chunks(V::COUNT) {
-            let mut point = Point::<V>::gather(|lane| points.get(lane)).double();
+            let mut point = Point::<V>::gather(|lane| points.get(lane)).doubled();
             shifted.push(point);
             for _ in 1..WORDS {
-                (0..WORD_BITS).for_each(|_| point = point.double());
+                (0..WORD_BITS).for_each(|_| point.double());
                 shifted.push(point);
             }
         }
@@ -132,7 +129,7 @@ pub(super) fn are_equal<V: Lanes>(
     let mut sum = Point::<V>::identity();
     for column in (0..longest_first.first().map_or(0, |term| term.columns)).rev() {
         let begun = &longest_first[..longest_first.partition_point(|term| term.columns > column)];
-        sum = sum.double();
+        sum.double();
         add_entries(&mut sum, begun, |term| {
             // Between two checks a node pushes much of the combs out of the cache.
             term.entry(column.saturating_sub(1)).0.prefetch();
@@ -180,7 +177,8 @@ struct Term<'a> {
     comb: &'a [Triple],
     columns: usize,
     /// For each column, twice the index of its entry, plus one if the entry is to be negated.
-    picks: [u16; MAX_COLUMNS],
+    /// Column `64 h + 16 q + n` has quarter `q` of `picks[h][n]`.
+    picks: [[u64; 16]; 2],
 }
 
 impl<'a> Term<'a> {
@@ -196,15 +194,17 @@ impl<'a> Term<'a> {
     /// Gathers the bits of the teeth by column.
     #[inline(always)]
     fn new(comb: &'a [Triple], teeth: &[u128], columns: usize) -> Self {
-        let mut picks = [0; MAX_COLUMNS];
+        let mut picks = [[0; 16]; 2];
+        // The compiler vectorises a loop over unknown shifts, but not one over constants.
+        let shifts =
+            std::hint::black_box(&[0_u64, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15]);
         let (lower, last) = (&teeth[..teeth.len() - 1], teeth[teeth.len() - 1]);
-        let groups = &mut picks.as_chunks_mut::<GROUP>().0[..columns.div_ceil(GROUP)];
-        for (group, picks) in groups.iter_mut().enumerate() {
+        for (half, picks) in picks[..columns.div_ceil(64)].iter_mut().enumerate() {
             // Where the last sign is minus, the entry with all the opposite signs is negated.
             for bits in lower.iter().rev().map(|tooth| tooth ^ !last).chain([!last]) {
-                let bits = (bits >> (group * GROUP)) as u32;
-                for (column, pick) in picks.iter_mut().enumerate() {
-                    *pick = *pick << 1 | (bits >> column & 1) as u16;
+                let bits = (bits >> (64 * half)) as u64;
+                for (pick, shift) in picks.iter_mut().zip(shifts) {
+                    *pick = *pick << 1 | bits >> shift & 0x0001_0001_0001_0001;
                 }
             }
         }
@@ -214,7 +214,7 @@ impl<'a> Term<'a> {
     /// The entry of a column, and whether it is to be negated.
     #[inline(always)]
     fn entry(&self, column: usize) -> (&'a Triple, bool) {
-        let pick = usize::from(self.picks[column]);
+        let pick = usize::from((self.picks[column / 64][column % 16] >> (column & 48)) as u16);
         (&self.comb[pick / 2], pick % 2 == 1)
     }
 }
