@@ -39,7 +39,7 @@ from office_plans import (
     Planner,
     roster_text,
 )
-from testbed import DELAY, DELAY_MS, Testbed
+from testbed import Testbed
 
 # The producers, the step between heights, and whether the rosters have stakes.
 PROGRAMMES = {
@@ -261,17 +261,16 @@ class Offices:
         self.contest.go()
 
     def works_within(self, seconds: float, since: float) -> bool:
-        """Waits for the change to end, then for each member to be ready once, and for a 201 at each producer."""
-        deadline, unready = time.time() + seconds, set(self.members())
+        """Waits for the change to end, then for a 201 at each producer, and for all members to be ready together."""
+        deadline = time.time() + seconds
 
-        def have_been_ready() -> bool:
-            unready.difference_update([node for node in unready if self.operator.clients[node].ask("GET", "/readyz")[0] == 200])
-            return not unready
+        def are_ready() -> bool:
+            return all(self.operator.clients[node].ask("GET", "/readyz")[0] == 200 for node in self.members())
 
         if not until(seconds, self.is_in_office):
             return False
         since = max(since, time.time())
-        return until(deadline - time.time(), lambda: have_been_ready() and min(self.contest.last_win.values()) > since)
+        return until(deadline - time.time(), lambda: are_ready() and min(self.contest.last_win.values()) > since)
 
     def is_in_office(self) -> bool:
         statuses = [self.operator.status(node) for node in self.members() if node in PUBLIC]
@@ -356,8 +355,6 @@ def play(name: str, seed: int, binary: Path, out: Path) -> None:
         bed = Testbed(binary, [Path(disks)], out, journal, len(NODES), {}, producers=3, trusted=True)
         roster = bed.work / "net/roster.toml"
         roster.write_text('schedule = "any"\n' + re.sub(r"(?m)^(\[schedule.*|schedule = .*|length = .*)\n", "", roster.read_text()))
-        # Round trips of 5 to 70 ms, so that more changes fit in a run.
-        bed.set(DELAY, lambda a, b: 250 * DELAY_MS[a % 4][b % 4])
         try:
             Offices(name, seed, bed, journal).play()
         finally:
