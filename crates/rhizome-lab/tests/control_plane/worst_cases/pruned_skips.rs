@@ -1,0 +1,57 @@
+//! Witnesses vouch for a pruned skip by its heights alone, whichever block the asker has above it.
+
+use rhizome_mesh::Height;
+use rhizome_mesh::wire::Frame;
+
+use super::corrupt;
+use crate::chain;
+use crate::net::{Net, TURNS, bytes, members, roster};
+
+/// Node 7 alone has a block 14 that skips 11 to 13. The producer loses its disk, and confirms 11, 12 and another 14.
+/// Node 7 returns once the rest have pruned those, and so many of the rest call all that they pruned proven.
+/// Gives the heights of the skip that node 7 passes in silence.
+fn passed_in_silence(liars: usize) -> Vec<u64> {
+    let mut net = Net::new(8, roster(members(8, 1), TURNS));
+    net.nodes[7].config.retain_blocks = 300;
+    net.start_all();
+    chain(&mut net, 1..=10, 100, &[]);
+    (net.nodes[0].side, net.nodes[7].side) = (1, 1);
+    chain(&mut net, [14], 5000, &[]);
+    assert_eq!(net.undelivered(7, [14]), 0);
+    net.wipe(0);
+    net.nodes[0].side = 0;
+    net.start(0);
+    net.run(15_000);
+    for height in [11, 12, 14] {
+        assert_eq!(net.publish(0, height, bytes(height, 1000, 1)), Ok(()));
+        net.run(200);
+        assert!(net.confirm(0, height).is_safe());
+    }
+    chain(&mut net, 15..=250, 50, &[]);
+    corrupt(&mut net, 1..=liars, |frame| {
+        if let Frame::Names(page) = frame {
+            let pruned = Height(1).max(*page.heights.start())..=page.floor.min(*page.heights.end());
+            page.proven = Vec::from_iter((!pruned.is_empty()).then_some(pruned));
+        }
+    });
+    net.nodes[7].side = 0;
+    net.run(30_000);
+    chain(&mut net, 251..=480, 50, &[]);
+    // A full table waits 5 s for a proof that might yet come.
+    net.run(5000);
+    assert_eq!(net.undelivered(7, 11..=13), 3);
+    assert!(net.nodes[7].disk.floor > 14, "{liars} liars hold the watermark back");
+    Vec::from_iter((11..=13).filter(|&height| !net.nodes[7].disk.is_gap(height)))
+}
+
+#[test]
+fn a_lying_minority_hides_no_confirmed_block_under_a_rivals_skip() {
+    assert_eq!(passed_in_silence(0), [13]);
+    assert_eq!(passed_in_silence(3), [13]);
+}
+
+/// This shows that the lies arrive.
+#[test]
+fn liars_that_are_a_majority_with_the_asker_are_believed() {
+    assert_eq!(passed_in_silence(4), [11, 12, 13]);
+}

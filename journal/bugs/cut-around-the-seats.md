@@ -1,0 +1,11 @@
+# A cut around the witnesses' seats leaves nodes ready without a confirmed block
+
+**Status:** open. **Found by:** [the audit](../../docs/audit.md), simulated.
+
+**How it showed.** Of 200 members, the producer was cut off with 43 of the 64 seats, and got a 201. Of the 133 other nodes outside that had no seat, 16 stayed ready, most for 30 s or more.
+In a second run, one witness abstained with stamps that were 4 s old, and so made a node unready.
+
+**Cause.** A silent lookout voids no round, so four lookouts among the other 21 seats are enough. By calculation one node in six has those. The seats are public, so a cut can aim at them.
+And `Lot::follow_lookouts` moves the lot's word back to before the poll that a lookout names.
+
+**Test.** Both of `crates/rhizome-lab/tests/control_plane/worst_cases/lookouts.rs` are expected to fail.
