@@ -323,19 +323,28 @@ impl<B: Backend> Intake<B> {
         out: &mut Output<B>,
     ) {
         self.verifier.end_batch(senders);
-        let mut risen = Vec::new();
-        for (origin, verdict) in verdicts {
-            let Origin { sender, block, generation, ticket } = origin;
-            let (Verdict::Valid(piece), false) = (verdict, around.scores.is_cut_off(sender)) else {
-                take_back(now, [origin], transfers, around, out);
-                continue;
-            };
-            let Some(transfer) = transfers.find_mut(block) else { continue };
-            let is_peer = |slot| transfer.peers().contains(slot);
-            if (ticket.is_some() || around.neighbours.slot_of(sender).is_none_or(is_peer))
-                && transfer.add_piece(now, generation, ticket, piece, around)
-                && !risen.contains(&(block, generation))
+        let (mut risen, mut verdicts) = (Vec::new(), verdicts.into_iter().peekable());
+        while let Some(&(first, _)) = verdicts.peek() {
+            let Origin { sender, block, generation, .. } = first;
+            let (is_cut_off, slot) =
+                (around.scores.is_cut_off(sender), around.neighbours.slot_of(sender));
+            let (mut transfer, mut has_risen) = (transfers.find_mut(block), false);
+            while let Some((origin, verdict)) =
+                verdicts.next_if(|(next, _)| next.shares_run_with(&first))
             {
+                let (Verdict::Valid(piece), false) = (verdict, is_cut_off) else {
+                    take_back(now, [origin], transfers, around, out);
+                    transfer = transfers.find_mut(block);
+                    continue;
+                };
+                if let Some(transfer) = &mut transfer
+                    && (origin.ticket.is_some()
+                        || slot.is_none_or(|slot| transfer.peers().contains(slot)))
+                {
+                    has_risen |= transfer.add_piece(now, generation, origin.ticket, piece, around);
+                }
+            }
+            if has_risen && !risen.contains(&(block, generation)) {
                 risen.push((block, generation));
             }
         }

@@ -18,7 +18,7 @@ use rhizome_wire::manifest::Manifest;
 pub use self::restore::{Restore, Restored};
 pub use self::types::Work;
 pub use self::types::{
-    BlockId, Challenge, Commitments, LazyGenerators, Opened, Origin, Suspect, Ticket,
+    BlockId, Challenge, Commitments, LazyGenerators, Opened, Origin, SuspectRun, Suspects, Ticket,
 };
 use crate::backend::Backend;
 use crate::backend::{Shape, Share, Undecodable, Verdict};
@@ -35,7 +35,7 @@ pub enum Task<B: Backend> {
     Commit(Commit<B>),
     Header { from: PeerId, header: SignedHeader, born: Option<Time> },
     Manifest { from: PeerId, block: BlockId, header: SignedHeader, generation: usize, bytes: Bytes },
-    Verify { challenge: Challenge<B>, suspects: Vec<Suspect<B>> },
+    Verify { challenge: Challenge<B>, suspects: Suspects<B> },
     Decode { block: BlockId, generation: usize, shape: Shape, rows: Vec<B::Verified> },
     Parity { block: BlockId, geometry: Geometry, sources: Vec<Share> },
     Restore(Restore<B>),
@@ -85,8 +85,7 @@ impl<B: Backend> Job<B> {
                 Outcome::Manifest { from, block, generation, found }
             }
             Task::Verify { challenge, suspects } => {
-                let mut senders: Vec<_> =
-                    suspects.iter().map(|suspect| suspect.origin.sender).collect();
+                let mut senders: Vec<_> = suspects.runs.iter().map(|run| run.sender).collect();
                 senders.dedup();
                 Outcome::Verified { senders, verdicts: verify::verify(&challenge, suspects) }
             }
@@ -123,19 +122,17 @@ impl<B: Backend> Job<B> {
                 Work { signatures: 1, decompressed: pieces(header, *generation), ..none }
             }
             Task::Verify { suspects, .. } => {
-                let mut touched: Vec<_> = suspects
-                    .iter()
-                    .filter(|suspect| suspect.decoded.is_none())
-                    .map(|suspect| (suspect.origin.block.height, suspect.origin.generation))
-                    .collect();
-                let batch_pieces = touched.len();
+                let undecoded = || suspects.runs.iter().filter(|run| run.decoded.is_none());
+                let mut touched: Vec<_> =
+                    undecoded().map(|run| (run.block.height, run.generation)).collect();
+                let batch_pieces = undecoded().map(|run| run.len).sum();
                 touched.sort_unstable();
                 touched.dedup();
                 Work {
                     checks: usize::from(batch_pieces > 0),
                     batch_generations: touched.len(),
                     batch_pieces,
-                    explained: suspects.len() - batch_pieces,
+                    explained: suspects.pieces.len() - batch_pieces,
                     ..none
                 }
             }

@@ -92,10 +92,27 @@ pub struct Origin {
     pub ticket: Option<Ticket>,
 }
 
-/// A piece that is to be verified in a batch, with what it is verified against.
-pub struct Suspect<B: Backend> {
-    pub origin: Origin,
-    pub piece: B::Piece,
+impl Origin {
+    /// Whether two pieces are of one sender and one generation.
+    pub fn shares_run_with(&self, other: &Origin) -> bool {
+        (self.sender, self.block, self.generation) == (other.sender, other.block, other.generation)
+    }
+}
+
+/// The pieces of a batch.
+pub struct Suspects<B: Backend> {
+    /// The pieces of each run, one run after another.
+    pub pieces: Vec<(Origin, B::Piece)>,
+    pub runs: Vec<SuspectRun<B>>,
+}
+
+/// Consecutive pieces of one sender and one generation, with what they are verified against.
+pub struct SuspectRun<B: Backend> {
+    pub sender: PeerId,
+    pub block: BlockId,
+    pub generation: usize,
+    pub len: usize,
+    /// Since when the oldest of the pieces could have been verified.
     pub checkable_since: Time,
     pub commitments: Commitments<B>,
     /// The generation's chunk and shape, if it has been decoded by now.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use super::types::{Challenge, Commitments, Origin, Suspect};
+use super::types::{Challenge, Commitments, Origin, SuspectRun, Suspects};
 use crate::backend::{Backend, Claim, Verdict};
 
 /// Gives a verdict on each piece, except those that an already decoded generation *explains*:
@@ -14,42 +14,43 @@ use crate::backend::{Backend, Claim, Verdict};
 /// no use.
 pub(super) fn verify<B: Backend>(
     challenge: &Challenge<B>,
-    suspects: Vec<Suspect<B>>,
+    suspects: Suspects<B>,
 ) -> Vec<(Origin, Verdict<B>)> {
-    // A piece that a decoded generation does not explain may still be the producer's forgery,
-    // honestly passed on. Only the homomorphic hash proves its sender dishonest.
-    let (mut explainer, count) = (None, suspects.len());
-    let unexplained = suspects.into_iter().filter(|suspect| {
-        let Some((chunk, shape)) = &suspect.decoded else { return true };
-        // Consecutive pieces are mostly of one generation, so its explainer is reused.
-        let of = (suspect.origin.block, suspect.origin.generation);
-        explainer.take_if(|(last, _)| *last != of);
-        let (_, explains) = explainer.get_or_insert_with(|| (of, B::explainer(chunk, *shape)));
-        !explains(&suspect.piece)
-    });
-    let mut parsed = BTreeMap::new();
-    let with_commitments =
-        unexplained.filter_map(|Suspect { origin, piece, commitments, .. }| {
-            let commitments = match commitments {
-                Commitments::Parsed(commitments) => commitments,
-                Commitments::Compressed(manifest, shape) => (parsed.entry(*manifest.digest()))
-                    .or_insert_with(|| B::commitments(manifest.commitments(), shape).map(Arc::new))
-                    .clone()?,
-            };
-            Some(((origin, commitments), piece))
-        });
-    let mut columns = (Vec::with_capacity(count), Vec::with_capacity(count));
-    columns.extend(with_commitments);
-    let (against, pieces) = columns;
-    let claims: Vec<_> = against
-        .iter()
-        .zip(pieces)
-        .map(|((origin, commitments), piece)| Claim {
-            sender: origin.sender.0,
-            commitments: &**commitments,
-            piece,
-        })
-        .collect();
+    let Suspects { pieces, runs } = suspects;
+    let (mut origins, mut unexplained) =
+        (Vec::with_capacity(pieces.len()), Vec::with_capacity(pieces.len()));
+    let (mut pieces, mut against, mut parsed) = (pieces.into_iter(), Vec::new(), BTreeMap::new());
+    for SuspectRun { sender, len, commitments, decoded, .. } in runs {
+        // A piece that a decoded generation does not explain may still be the producer's forgery,
+        // honestly passed on. Only the homomorphic hash proves its sender dishonest.
+        let explainer = decoded.map(|(chunk, shape)| B::explainer(&chunk, shape));
+        let first = origins.len();
+        for (origin, piece) in pieces.by_ref().take(len) {
+            if !explainer.as_ref().is_some_and(|explains| explains(&piece)) {
+                origins.push(origin);
+                unexplained.push(piece);
+            }
+        }
+        let commitments = match commitments {
+            _ if origins.len() == first => continue,
+            Commitments::Parsed(commitments) => Some(commitments),
+            Commitments::Compressed(manifest, shape) => (parsed.entry(*manifest.digest()))
+                .or_insert_with(|| B::commitments(manifest.commitments(), shape).map(Arc::new))
+                .clone(),
+        };
+        if let Some(commitments) = commitments {
+            against.push((sender.0, commitments, origins.len() - first));
+        } else {
+            origins.truncate(first);
+            unexplained.truncate(first);
+        }
+    }
+    let (mut claims, mut unexplained) =
+        (Vec::with_capacity(origins.len()), unexplained.into_iter());
+    for &(sender, ref commitments, len) in &against {
+        let run = unexplained.by_ref().take(len);
+        claims.extend(run.map(|piece| Claim { sender, commitments: &**commitments, piece }));
+    }
 
     let verdicts = match challenge.generators.get() {
         Some(generators) if !claims.is_empty() => {
@@ -57,5 +58,5 @@ pub(super) fn verify<B: Backend>(
         }
         _ => claims.iter().map(|_| Verdict::Dropped).collect(),
     };
-    against.iter().map(|(origin, _)| *origin).zip(verdicts).collect()
+    origins.into_iter().zip(verdicts).collect()
 }

@@ -41,7 +41,9 @@ pub use self::inbox::Unverified;
 use self::strays::Strays;
 use crate::backend::{Backend, Shape};
 use crate::event::CutOff;
-use crate::job::{BlockId, Challenge, Commitments, LazyGenerators, Origin, Suspect, Task};
+use crate::job::{
+    BlockId, Challenge, Commitments, LazyGenerators, Origin, SuspectRun, Suspects, Task,
+};
 use crate::neighbourhood::Neighbourhood;
 use crate::slot::{Slot, SlotSet, Slots};
 use crate::transfer::{Assembly, Transfer};
@@ -429,10 +431,10 @@ impl<B: Backend> Verifier<B> {
             }
         };
         self.running += 1;
-        for sent in suspects.chunk_by(|a, b| a.origin.sender == b.origin.sender) {
-            let since = sent.iter().map(|piece| piece.checkable_since).fold(Time::MAX, Time::min);
-            let batch = Examining { pieces: sent.len() as u32, since };
-            self.busy.insert(sent[0].origin.sender, batch);
+        for runs in suspects.runs.chunk_by(|a, b| a.sender == b.sender) {
+            let since = runs.iter().map(|run| run.checkable_since).fold(Time::MAX, Time::min);
+            let batch = Examining { pieces: runs.iter().map(|run| run.len as u32).sum(), since };
+            self.busy.insert(runs[0].sender, batch);
         }
         Some(Task::Verify { challenge: self.challenge(&generators), suspects })
     }
@@ -484,7 +486,7 @@ impl<B: Backend> Verifier<B> {
         leader: Slot,
         transfers: &Transfers<B>,
         around: &Neighbourhood,
-    ) -> Option<(Bytes, Vec<Suspect<B>>)> {
+    ) -> Option<(Bytes, Suspects<B>)> {
         let id = self.senders.get(leader)?.inbox.next_block()?;
         let first = transfers.find(id)?.block();
         let find = |other| {
@@ -493,15 +495,16 @@ impl<B: Backend> Verifier<B> {
         let generators = |block: &Assembly<B>| block.header().fields().generators;
         let accepts =
             |other| find(other).is_some_and(|block| generators(block) == generators(first));
-        let mut suspects = Vec::with_capacity(2 * self.batch);
+        let mut suspects =
+            Suspects { pieces: Vec::with_capacity(4 * self.batch), runs: Vec::new() };
         for (slot, Inbound { inbox, .. }) in self.senders.iter_mut() {
             let Some(neighbour) = around.neighbours.get(slot) else { continue };
             if !self.busy.contains_key(&neighbour.id)
                 && inbox.joins(now, self.batch, neighbour.run_ends_at)
             {
-                let pieces = inbox.take(self.batch, accepts).into_iter();
-                suspects
-                    .extend(pieces.filter_map(|piece| suspect(find(piece.origin.block)?, piece)));
+                add_runs(&mut suspects, inbox.take(self.batch, accepts), |origin| {
+                    grounds(find(origin.block)?, origin.generation)
+                });
             }
         }
         Some((first.generators().clone(), suspects))
@@ -512,25 +515,23 @@ impl<B: Backend> Verifier<B> {
         &mut self,
         transfers: &Transfers<B>,
         around: &Neighbourhood,
-    ) -> Option<(Bytes, Vec<Suspect<B>>)> {
+    ) -> Option<(Bytes, Suspects<B>)> {
         let pieces = self.strays.take(self.batch, |sender| !self.busy.contains_key(&sender));
         let Origin { sender, block: id, .. } = pieces.first()?.origin;
         if around.scores.is_cut_off(sender) {
             return None;
         }
+        let mut suspects = Suspects { pieces: Vec::new(), runs: Vec::new() };
         if let Some(block) = transfers.find(id).map(Transfer::block) {
-            let suspects = pieces.into_iter().filter_map(|piece| suspect(block, piece));
-            return Some((block.generators().clone(), suspects.collect()));
+            add_runs(&mut suspects, pieces, |origin| grounds(block, origin.generation));
+            return Some((block.generators().clone(), suspects));
         }
         let ended = self.ended.iter().find(|ended| ended.id == id)?;
-        let suspects = pieces.into_iter().filter_map(
-            |Unverified { origin, piece, checkable_since, .. }| {
-                let (manifest, shape) = ended.manifests[origin.generation].clone()?;
-                let commitments = Commitments::Compressed(manifest, shape);
-                Some(Suspect { origin, piece, checkable_since, commitments, decoded: None })
-            },
-        );
-        Some((ended.generators.clone(), suspects.collect()))
+        add_runs(&mut suspects, pieces, |origin| {
+            let (manifest, shape) = ended.manifests[origin.generation].clone()?;
+            Some((Commitments::Compressed(manifest, shape), None))
+        });
+        Some((ended.generators.clone(), suspects))
     }
 }
 
@@ -547,15 +548,47 @@ impl<B: Backend> Inbound<B> {
     }
 }
 
-fn suspect<B: Backend>(block: &Assembly<B>, unverified: Unverified<B>) -> Option<Suspect<B>> {
-    let Unverified { origin, piece, checkable_since, .. } = unverified;
-    let state = block.generation(origin.generation);
-    let decoded = state.chunk().map(|chunk| (chunk.clone(), state.shape()));
+/// What a generation's pieces are verified against: its commitments, and its chunk if it is decoded.
+type Grounds<B> = (Commitments<B>, Option<(Bytes, Shape)>);
+
+fn grounds<B: Backend>(block: &Assembly<B>, generation: usize) -> Option<Grounds<B>> {
+    let state = block.generation(generation);
     let commitments = match state.commitments() {
         Some(parsed) => Commitments::Parsed(Arc::clone(parsed)),
         None => Commitments::Compressed(state.manifest()?.clone(), state.shape()),
     };
-    Some(Suspect { origin, piece, checkable_since, commitments, decoded })
+    Some((commitments, state.chunk().map(|chunk| (chunk.clone(), state.shape()))))
+}
+
+/// Adds pieces to a batch, and looks their grounds up once for each run. A run without any is dropped.
+fn add_runs<B: Backend>(
+    suspects: &mut Suspects<B>,
+    pieces: Vec<Unverified<B>>,
+    grounds: impl Fn(Origin) -> Option<Grounds<B>>,
+) {
+    let mut pieces = pieces.into_iter();
+    while let Some(run) =
+        pieces.as_slice().chunk_by(|a, b| a.origin.shares_run_with(&b.origin)).next()
+    {
+        let (origin @ Origin { sender, block, generation, .. }, len) = (run[0].origin, run.len());
+        let checkable_since =
+            run.iter().map(|piece| piece.checkable_since).fold(Time::MAX, Time::min);
+        let run = pieces.by_ref().take(len);
+        let Some((commitments, decoded)) = grounds(origin) else {
+            run.for_each(drop);
+            continue;
+        };
+        suspects.pieces.extend(run.map(|unverified| (unverified.origin, unverified.piece)));
+        suspects.runs.push(SuspectRun {
+            sender,
+            block,
+            generation,
+            len,
+            checkable_since,
+            commitments,
+            decoded,
+        });
+    }
 }
 
 #[cfg(test)]
