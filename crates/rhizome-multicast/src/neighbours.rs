@@ -54,6 +54,8 @@ pub struct Neighbour {
     calm: CalmLoss,
     /// The number of the packet that arrived last.
     latest: u64,
+    /// When that packet was read.
+    read_at: Time,
     rations: Rations,
 }
 
@@ -227,6 +229,7 @@ impl Neighbours {
             order: Reordering::default(),
             calm: CalmLoss::default(),
             latest: 0,
+            read_at: now,
             rations: Rations::default(),
         };
         self.slots.insert(slot, neighbour);
@@ -262,11 +265,11 @@ impl Neighbours {
     pub fn record_packet(&mut self, now: Time, slot: Slot, number: u64) {
         let Some(neighbour) = self.slots.get_mut(slot) else { return };
         neighbour.order.saw_packet(now, number);
-        neighbour.latest = number;
+        (neighbour.latest, neighbour.read_at) = (number, now);
     }
 
-    /// Records that `left` more packets follow the latest, about `spacing` apart.
-    pub fn record_run(&mut self, now: Time, slot: Slot, left: u8, spacing: Duration) {
+    /// Records that `left` more packets follow the latest, which `arrived` then, about `spacing` apart.
+    pub fn record_run(&mut self, arrived: Time, slot: Slot, left: u8, spacing: Duration) {
         let Some(neighbour) = self.slots.get_mut(slot) else { return };
         if neighbour.latest < neighbour.order.highest() {
             // A straggler says nothing about when its run ends.
@@ -274,7 +277,9 @@ impl Neighbours {
         }
         let wait = if left == 0 { Duration::ZERO } else { spacing * left.into() + RUN_SLACK };
         neighbour.run_last = neighbour.latest.saturating_add(left.into());
-        neighbour.run_ends_at = now + wait;
+        // The rest of a run that is still arriving is not read in this turn, and must not count as lost meanwhile.
+        let is_over = arrived + wait <= neighbour.read_at;
+        neighbour.run_ends_at = if is_over { arrived } else { neighbour.read_at } + wait;
     }
 
     pub fn record_backlog(&mut self, slot: Slot, backlog: Duration) {

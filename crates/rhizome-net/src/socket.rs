@@ -84,6 +84,24 @@ fn route_of(meta: &RecvMeta, listen: SocketAddr) -> Route {
     Route { remote, local: local.map(|ip| ip.to_canonical()) }
 }
 
+/// `quinn-udp` asks for each datagram's traffic class and destination, which the kernel copies out one by one. The
+/// first is never used, and the second only by a socket that listens everywhere.
+#[cfg(target_os = "linux")]
+fn decline_unused_details(socket: &UdpSocket, listen: SocketAddr) {
+    use nix::sys::socket::{setsockopt, sockopt};
+
+    // A socket refuses the options of the other IP version.
+    let _ = setsockopt(socket, sockopt::IpRecvTos, &false);
+    let _ = setsockopt(socket, sockopt::Ipv6RecvTClass, &false);
+    if !listen.ip().is_unspecified() {
+        let _ = setsockopt(socket, sockopt::Ipv4PacketInfo, &false);
+        let _ = setsockopt(socket, sockopt::Ipv6RecvPacketInfo, &false);
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn decline_unused_details(_: &UdpSocket, _: SocketAddr) {}
+
 impl Socket {
     /// Binds a socket, and warns if its buffers are small.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
@@ -94,6 +112,7 @@ impl Socket {
         };
         refuse_foreign(address)?;
         let state = UdpSocketState::new((&socket).into())?;
+        decline_unused_details(&socket, address);
         if let Some(small) = SmallBuffers::enlarge(&socket) {
             warn!("{small}");
         }

@@ -248,9 +248,12 @@ impl Read {
             |key: &PublicKey| Some(*self.voters.get(key)?.latest.as_ref()?.held.first()?.end());
         let mut heights = Vec::from_iter(self.voters.keys().filter_map(newest));
         heights.sort_unstable_by_key(|&height| Reverse(height));
+        let Some(&highest) = heights.get(fewest - 1) else { return Height::ZERO };
+        // Most members agree, and each test weighs the whole panel.
+        heights.dedup();
         let too_high = heights
             .partition_point(|&height| !self.panel.can_lead(&|key| newest(key) >= Some(height)));
-        heights.get(too_high.max(fewest - 1)).copied().unwrap_or(Height::ZERO)
+        heights.get(too_high).map_or(Height::ZERO, |&height| height.min(highest))
     }
 
     /// Makes this node's answer list all that its majority as of that time would not deny. The node can be up to date
