@@ -20,9 +20,8 @@ use crate::job::{Job, Task};
 /// REPAYMENT` of the thread's time.
 const REPAYMENT: u32 = 2;
 /// A job starts only if all earlier ones will be paid off within this time. So a series of jobs
-/// keeps the thread from its socket for this long at most, and one job more. The uplink's pacer can
-/// make up for a pause of 3 ms.
-const MAX_DEBT: Duration = Duration::from_micros(1500);
+/// keeps the thread from its socket for this long at most, and one job more. That is about a tick, whose jobs all come at once.
+const MAX_DEBT: Duration = Duration::from_micros(3500);
 /// How long a thread that has fallen behind its socket leaves all jobs to the workers.
 const RECOVERY: Duration = Duration::from_millis(100);
 /// A sleeping thread takes this long to run again even on an idle host.
