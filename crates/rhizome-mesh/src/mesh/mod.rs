@@ -185,7 +185,6 @@ impl<B: Backend> Mesh<B> {
         self.multicast.overlay.handle_timeout(now);
         self.follow_overlay(now);
         if self.multicast.out.timers.has_expired(Timer::Upkeep, now) {
-            self.multicast.out.timers.set(Timer::Upkeep, now + Timer::Upkeep.period());
             // First the neighbours, then the blocks that depend on them, then what is missing.
             self.refresh_links(now);
             self.multicast.handle_upkeep(now);

@@ -1,6 +1,7 @@
 //! A few meshes driven by hand in virtual time, for stories that the lab's scenarios cannot tell.
 #![cfg(test)]
 
+mod beat;
 mod partial_relays;
 mod replies;
 mod spares;
