@@ -26,7 +26,7 @@ use crate::tick;
 use crate::time::{TIMER_SLACK, Timer};
 use crate::transfer::{Link, Transfer};
 use crate::transfers::Transfers;
-use crate::uplink::{Outgoing, Transmit, Uplink};
+use crate::uplink::{Outgoing, Transmit, Uplink, Urgency};
 use crate::verify::Verifier;
 
 /// A longer stall is a pause of this node alone, through which the mesh has moved on.
@@ -225,7 +225,8 @@ impl<B: Backend> Multicast<B> {
             return Some(transmit);
         }
         loop {
-            let outgoing = self.poll_outgoing(now)?;
+            let mut outgoing = self.poll_outgoing(now)?;
+            self.out.uplink.bundle(&mut outgoing);
             if let Some(transmit) = self.seal(now, &outgoing, out) {
                 return Some(transmit);
             }
@@ -235,6 +236,11 @@ impl<B: Backend> Multicast<B> {
     /// The next probe, handshake, keepalive, direct datagram or padding.
     pub fn poll_overlay(&mut self, now: Time, out: &mut Vec<u8>) -> Option<Transmit> {
         out.clear();
+        if let Some(peer) = self.overlay.next_keepalive()
+            && self.out.uplink.replace_keepalive(peer)
+        {
+            return None;
+        }
         let next = self.overlay.poll_sending(now, out).or_else(|| {
             let route = self.messages.poll_transmit(out)?;
             let is_expendable = rhizome_link::is_direct_reply(out);
@@ -409,10 +415,15 @@ impl<B: Backend> Multicast<B> {
         }
         if !review.adverts.is_empty() {
             self.overlay.set_needs_route(now, trees.poll_starved(now));
-            self.keep_busy(now);
         }
-        for (peer, adverts) in review.adverts {
-            self.out.uplink.queue_control(peer, &Frame::Adverts(adverts));
+        for (peer, adverts, urgency) in review.adverts {
+            match urgency {
+                Urgency::Rider => self.out.uplink.queue_rider(peer, &Frame::Adverts(adverts)),
+                Urgency::Due => {
+                    self.out.uplink.queue_control(peer, &Frame::Adverts(adverts));
+                    self.keep_busy(now);
+                }
+            }
         }
     }
 }

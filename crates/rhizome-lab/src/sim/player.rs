@@ -101,13 +101,15 @@ impl<B: LabBackend> Player<B> {
         };
         let (mut transmit, mut kind) = (mesh.poll_overlay(now, out), Kind::of_link(out));
         while transmit.is_none() {
-            let run = mesh.poll_outgoing(now)?;
+            let mut run = mesh.poll_outgoing(now)?;
             if run.class == Class::Bulk
                 && let Ok(Frame::Piece(head, _)) = Frame::parse(&run.frames[..run.frame_len])
             {
                 sees(Exchange::of(mesh, run.peer, head));
             }
-            (transmit, kind) = (mesh.seal(now, &run, out), Kind::of(&run));
+            kind = Kind::of(&run);
+            mesh.bundle(&mut run);
+            transmit = mesh.seal(now, &run, out);
         }
         census.record_send(kind, out.len().div_ceil(transmit?.segment_size));
         Some((transmit?, None))

@@ -9,7 +9,9 @@ use rhizome_lab::hostile::LabBackend;
 use rhizome_lab::{plan::BlockPlan, sim::Hollow};
 use rhizome_link::Class;
 use rhizome_mesh::Height;
-use rhizome_mesh::wire::{Advert, Advertised, Feedback, Frame, Inventory, RankReport, STRIPES};
+use rhizome_mesh::wire::{
+    Advert, Advertised, Feedback, Frame, Inventory, RankReport, STRIPES, frames_in,
+};
 use rhizome_mesh::{
     Block, Config, Event, Identity, Member, Mesh, PeerId, Positions, Recovered, Roster,
     SignedHeader, Time,
@@ -106,10 +108,13 @@ impl Star {
                 let node = transmit.to.port() as u8 - 1;
                 let other = &mut self.others[usize::from(node - 1)];
                 for datagram in out.chunks_mut(transmit.segment_size) {
-                    if let Some(incoming) = other.handle_datagram(now, address(0), datagram)
-                        && let Ok(Frame::Feedback(feedback)) = Frame::parse(&incoming.payload)
-                    {
-                        self.feedback.push((node, feedback));
+                    let Some(incoming) = other.handle_datagram(now, address(0), datagram) else {
+                        continue;
+                    };
+                    for frame in frames_in(&incoming.payload) {
+                        if let Ok(Frame::Feedback(feedback)) = Frame::parse(frame) {
+                            self.feedback.push((node, feedback));
+                        }
                     }
                 }
             }

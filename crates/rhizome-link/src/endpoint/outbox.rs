@@ -63,6 +63,11 @@ impl Outbox {
     }
 
     #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    #[inline]
     pub fn pop(&mut self, out: &mut Vec<u8>) -> Option<Sending> {
         let next = self.queue.front_mut()?;
         out.extend_from_slice(&next.datagram);

@@ -11,7 +11,8 @@ use rhizome_multicast::multicast::Multicast;
 use rhizome_multicast::output::Output;
 use rhizome_multicast::score::Observation;
 use rhizome_multicast::slot::Sender;
-use rhizome_wire::wire::{Frame, max_frame_len};
+use rhizome_multicast::uplink::Outgoing;
+use rhizome_wire::wire::{Frame, frames_in, max_frame_len};
 
 use super::Mesh;
 use crate::answers;
@@ -117,8 +118,20 @@ impl<B: Backend> Mesh<B> {
         }
     }
 
+    /// Lets other control frames for the same neighbour share this one's datagram. A caller that must see every
+    /// frame leaves this out.
+    pub fn bundle(&mut self, outgoing: &mut Outgoing) {
+        self.multicast.out.uplink.bundle(outgoing);
+    }
+
     /// The second half of [`handle_datagram`](Mesh::handle_datagram).
     pub fn handle_payload(&mut self, now: Time, peer: PeerId, number: u64, payload: &[u8]) {
+        for frame in frames_in(payload) {
+            self.handle_frame(now, peer, number, frame);
+        }
+    }
+
+    fn handle_frame(&mut self, now: Time, peer: PeerId, number: u64, payload: &[u8]) {
         let Some(slot) = self.multicast.around.neighbours.slot_of(peer) else { return };
         self.multicast.around.neighbours.record_packet(now, slot, number);
         // Refuse a frame above the MTU. Queues are bounded in frames, not bytes, and IP

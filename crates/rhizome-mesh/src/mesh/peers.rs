@@ -54,6 +54,7 @@ impl<B: Backend> Mesh<B> {
         let failed =
             self.multicast.around.leave(now, slot, self.multicast.overlay.has_lost(now, id));
         self.multicast.out.uplink.leave(slot);
+        self.multicast.out.uplink.drop_riders(id);
         self.inventories.leave(slot);
         self.searches.leave(slot);
         self.gate.leave(slot);

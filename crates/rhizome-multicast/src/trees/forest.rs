@@ -3,6 +3,7 @@
 //! An advert is soft state: it says how things stand, is sent a few times when it changes, and is
 //! refreshed now and then.
 
+use std::mem::discriminant;
 use std::time::Duration;
 
 use rand::Rng;
@@ -16,6 +17,7 @@ use super::parents::{Inputs, Parents, Route, Subtree};
 use super::plausibility::{Bounds, LONGEST_WAY_MS, discount_subtrees};
 use crate::slot::{Slot, Slots, median};
 use crate::time::{Timer, in_ms};
+use crate::uplink::Urgency;
 
 /// How many times a changed advert is sent. At 30 % loss all copies are lost once in 120 times.
 const COPIES: u8 = 4;
@@ -52,6 +54,8 @@ enum Vantage {
 struct SentAdvert {
     advert: Advert,
     copies_left: u8,
+    /// How many more adverts go at once, because a route or a subscription has come or gone.
+    urgent_left: u8,
     at: Time,
 }
 
@@ -221,13 +225,14 @@ impl Forest {
         }
     }
 
-    /// The advert for one neighbour, if it is time to send one.
+    /// The advert for one neighbour, if it is time to send one. Loads and distances drift all the time, so
+    /// once the forest is grown, an advert with no other news is only a rider.
     pub(super) fn poll_advert(
         &mut self,
         now: Time,
         slot: Slot,
         stripe_time: u32,
-    ) -> Option<Advert> {
+    ) -> Option<(Advert, Urgency)> {
         let advert = Advert {
             producer: self.producer,
             load: self.load,
@@ -245,8 +250,15 @@ impl Forest {
             _ => COPIES - 1,
         };
         self.is_unsettled |= copies_left > 0;
-        self.sent.insert(slot, SentAdvert { advert: advert.clone(), copies_left, at: now });
-        Some(advert)
+        let shape = |advert: &Advert| advert.stripes.each_ref().map(discriminant);
+        let urgent = match self.sent.get(slot) {
+            Some(sent) if shape(&sent.advert) == shape(&advert) => sent.urgent_left,
+            _ => COPIES,
+        };
+        let urgent_left = urgent.saturating_sub(1);
+        self.sent
+            .insert(slot, SentAdvert { advert: advert.clone(), copies_left, urgent_left, at: now });
+        Some((advert, if urgent > 0 || self.is_young(now) { Urgency::Due } else { Urgency::Rider }))
     }
 
     fn is_young(&self, now: Time) -> bool {

@@ -45,6 +45,7 @@ use crate::neighbours::Neighbours;
 use crate::score::Scores;
 use crate::slot::{PerSlot, Slot, Slots};
 use crate::time::LIVE_FOR;
+use crate::uplink::Urgency;
 
 /// The most forests, tended or dormant.
 const MAX_FORESTS: usize = 32;
@@ -64,7 +65,7 @@ const STARVED_AFTER: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct Reviewed {
     /// The adverts to send, a frame's worth at a time.
-    pub adverts: Vec<(PeerId, Vec<Advert>)>,
+    pub adverts: Vec<(PeerId, Vec<Advert>, Urgency)>,
     /// How many stripes changed their parent.
     pub changes: usize,
     /// A forest was started, and wants another review at once.
@@ -230,6 +231,7 @@ impl Trees {
         self.forests.retain(|_, (_, tended_until)| now < *tended_until + LIVE_FOR * 2);
 
         let mut adverts = PerSlot::<Vec<Advert>>::default();
+        let mut urgencies = PerSlot::<Urgency>::default();
         for (&producer, (forest, tended_until)) in &mut self.forests {
             let care = match now.cmp(tended_until) {
                 Ordering::Greater => Care::Dormant,
@@ -254,12 +256,17 @@ impl Trees {
                 // to the producer that time reflects any rate limit on the path between the two.
                 let path = neighbour.rates.path_limit.filter(|_| neighbour.id == producer);
                 let rate = path.map_or(u64::MAX, |rate| rate * BUSY_LINKS).min(self.bits_per_s);
-                adverts[slot].extend(forest.poll_advert(now, slot, stripe_time(rate)));
+                if let Some((advert, urgency)) = forest.poll_advert(now, slot, stripe_time(rate)) {
+                    adverts[slot].push(advert);
+                    urgencies[slot] = urgencies[slot].max(urgency);
+                }
             }
         }
         for (slot, neighbour) in neighbours.iter() {
             let frames = adverts[slot].chunks(MAX_ADVERTS);
-            review.adverts.extend(frames.map(|frame| (neighbour.id, frame.to_vec())));
+            review
+                .adverts
+                .extend(frames.map(|frame| (neighbour.id, frame.to_vec(), urgencies[slot])));
         }
         review
     }
@@ -347,11 +354,26 @@ mod tests {
     }
 
     #[test]
+    fn a_distance_that_drifts_rides_along_and_a_lost_route_goes_at_once() {
+        let mut node = Node::new(ME, &[20, 20]);
+        node.hear(0, offer(100));
+        (0..60).for_each(|_| drop(node.review()));
+        let mut told_after = |entry| {
+            node.hear(0, entry);
+            let adverts = (0..3).flat_map(|_| node.review().adverts);
+            Vec::from_iter(adverts.filter(|(to, ..)| *to == peer(1)).map(|(.., urgency)| urgency))
+        };
+        assert_eq!(told_after(offer(130)), [Urgency::Rider; 3]);
+        assert_eq!(told_after(Advertised::Nothing), [Urgency::Due; 3]);
+    }
+
+    #[test]
     fn a_parent_is_sent_a_subscription_and_the_others_a_longer_offer() {
         let mut node = Node::new(ME, &[20, 20]);
         node.hear(0, offer(100));
         let adverts = node.review().adverts;
-        let told = |slot| adverts.iter().find(|(to, _)| *to == peer(slot)).unwrap().1[0].stripes[0];
+        let told =
+            |slot| adverts.iter().find(|(to, ..)| *to == peer(slot)).unwrap().1[0].stripes[0];
         assert_eq!(told(0), Advertised::Subscription { delay: 0, size: 1 });
         assert_eq!(told(1), Advertised::Offer { distance: 119, hops: 3 });
     }
@@ -377,7 +399,7 @@ mod tests {
         let adverts = node.review().adverts;
         for stripe in 0..STRIPES {
             let offers =
-                adverts.iter().filter(|(_, it)| it[0].stripes[stripe] != Advertised::Nothing);
+                adverts.iter().filter(|(_, all, _)| all[0].stripes[stripe] != Advertised::Nothing);
             assert_eq!(offers.count(), 1);
         }
     }
@@ -440,7 +462,7 @@ mod tests {
         node.review();
         node.around.trees.expect([PeerId(15)].into_iter());
         let told = |node: &mut Node| {
-            let adverts = (0..30).flat_map(|_| node.review().adverts).flat_map(|(_, all)| all);
+            let adverts = (0..30).flat_map(|_| node.review().adverts).flat_map(|(_, all, _)| all);
             adverts.filter(|it| it.producer == advert(Advertised::Nothing).producer).count()
         };
         assert_eq!(told(&mut node), 0);

@@ -1,6 +1,6 @@
 //! What goes out next, and when.
 //!
-//! Control frames go at once. Bursts of pieces wait in a queue for each neighbour, and are served by
+//! [`control`] frames go first. Bursts of pieces wait in a queue for each neighbour, and are served by
 //! strict [`Priority`] classes, earliest deadline first within a class (Liu and Layland, 1973). Token
 //! buckets pace the whole uplink, and each link at the rate that its receiver grants.
 //! [`congestion`](crate::congestion) sets the rates.
@@ -8,9 +8,9 @@
 //! Invariant: every queue is bounded. Control frames are all repeated or asked for again, so one may
 //! be dropped, and a neighbour's queue holds each generation at most once.
 
+mod control;
 mod queue;
 
-use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
@@ -20,14 +20,14 @@ use rhizome_link::{
 };
 use rhizome_wire::wire::{Frame, piece_wire_bytes};
 
+use self::control::Control;
+pub use self::control::Urgency;
 use self::queue::Queue;
 pub use self::queue::{Priority, Queued};
 use crate::job::BlockId;
 use crate::neighbours::Neighbours;
 use crate::slot::{Slot, SlotSet, Slots};
 
-/// The most control frames that wait to be sent.
-const MAX_CONTROL_FRAMES: usize = 1024;
 /// The uplink pacer's burst, in milliseconds at its rate. It makes up for late timers, but is too
 /// short to fill a queue on the path.
 const BURST_MS: u64 = 3;
@@ -124,7 +124,7 @@ pub struct Uplink {
     is_idle: bool,
     /// How long before the pacer has room a burst may go.
     lead: Duration,
-    control: VecDeque<(PeerId, Vec<u8>)>,
+    control: Control,
     links: Slots<Outlet>,
     /// The neighbours whose bursts must wait.
     held: SlotSet,
@@ -136,7 +136,7 @@ impl Uplink {
             pacer: Pacer::new(bits_per_s, (bits_per_s * BURST_MS / 8000) as usize),
             is_idle: true,
             lead: Duration::ZERO,
-            control: VecDeque::new(),
+            control: Control::default(),
             links: Slots::default(),
             held: SlotSet::default(),
         }
@@ -174,8 +174,30 @@ impl Uplink {
     }
 
     pub fn queue_control(&mut self, peer: PeerId, frame: &Frame<'_>) {
-        if self.control.len() < MAX_CONTROL_FRAMES {
-            self.control.push_back((peer, frame.to_vec()));
+        self.control.push(peer, frame.to_vec());
+    }
+
+    /// Queues a frame that waits for the neighbour's next control frame or keepalive.
+    pub fn queue_rider(&mut self, peer: PeerId, frame: &Frame<'_>) {
+        self.control.push_rider(peer, frame.to_vec());
+    }
+
+    /// A keepalive is due for a neighbour. Returns whether a control frame will go in its place.
+    pub fn replace_keepalive(&mut self, peer: PeerId) -> bool {
+        self.control.release_riders(peer);
+        self.control.has_due_for(peer)
+    }
+
+    /// Drops the riders of a neighbour that has left.
+    pub fn drop_riders(&mut self, peer: PeerId) {
+        self.control.drop_riders(peer);
+    }
+
+    /// Adds to a control frame the others that are due for its neighbour, as far as one datagram holds them.
+    pub fn bundle(&mut self, outgoing: &mut Outgoing) {
+        if outgoing.class == Class::Control {
+            self.control.bundle(outgoing.peer, &mut outgoing.frames);
+            outgoing.frame_len = outgoing.frames.len();
         }
     }
 
@@ -191,11 +213,11 @@ impl Uplink {
     }
 
     pub fn has_control(&self) -> bool {
-        !self.control.is_empty()
+        self.control.has_due()
     }
 
     pub fn poll_control(&mut self) -> Option<Outgoing> {
-        let (peer, frames) = self.control.pop_front()?;
+        let (peer, frames) = self.control.pop()?;
         Some(Outgoing { peer, class: Class::Control, frame_len: frames.len(), frames, omitted: 0 })
     }
 

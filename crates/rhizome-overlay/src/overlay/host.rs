@@ -41,6 +41,12 @@ impl Overlay {
         self.endpoint.poll_timeout()
     }
 
+    /// See [`Endpoint::next_keepalive`](rhizome_link::Endpoint::next_keepalive).
+    #[inline]
+    pub fn next_keepalive(&self) -> Option<PeerId> {
+        self.endpoint.next_keepalive()
+    }
+
     /// How to send what was sealed for this neighbour.
     #[inline]
     pub fn way(&self, peer: PeerId) -> Option<(Route, Offload)> {

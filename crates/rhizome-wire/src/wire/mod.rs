@@ -1,9 +1,10 @@
-//! The frames that neighbours exchange, one to a datagram. `docs/protocol.md` lays them out.
+//! The frames that neighbours exchange. `docs/protocol.md` lays them out.
 //!
 //! None is acknowledged. Each says how things stand, so it can be lost, repeated or overtaken.
 
 mod advert;
 mod bulletin;
+mod bundle;
 mod epoch;
 mod feedback;
 mod inventory;
@@ -21,6 +22,7 @@ use rhizome_codec::payload_len;
 
 pub use advert::{Advert, Advertised, MAX_ADVERTS, STRIPES};
 pub use bulletin::{Bulletin, BulletinRequest};
+pub use bundle::{Bundle, frames_in};
 pub use epoch::{Digest, EPOCH_PAGE, Phase, Post};
 pub use feedback::{Feedback, MAX_REPORTS, RankReport};
 pub use inventory::find;
@@ -55,6 +57,7 @@ const EPOCH_REQUEST: u8 = 0x25;
 const EPOCH_ANSWER: u8 = 0x26;
 const NAMES_REQUEST: u8 = 0x27;
 const NAMES: u8 = 0x28;
+const BUNDLE: u8 = 0x29;
 /// The kinds that later releases may send without asking. Any other needs a version or a feature.
 const OPTIONAL: RangeInclusive<u8> = 0x40..=0x7f;
 
@@ -67,9 +70,11 @@ pub const MAX_DIRECT_FRAME: usize = 935;
 /// The usual bytes around a piece's payload: IP, UDP, the link, the frame and the coefficients.
 const PIECE_OVERHEAD: usize = 90;
 
-/// Whether a link's payload need not wake its receiver: a keepalive, or a frame that only the upkeep acts on.
+/// Whether a link's payload need not wake its receiver: a keepalive, or frames that only the upkeep acts on.
 pub fn may_wait(payload: &[u8]) -> bool {
-    matches!(payload.first(), None | Some(&(ADVERT | INVENTORY | BACKLIST | FINGERPRINTS)))
+    frames_in(payload).all(|frame| {
+        matches!(frame.first(), None | Some(&(ADVERT | INVENTORY | BACKLIST | FINGERPRINTS)))
+    })
 }
 
 /// The bytes are not a frame of this version.
@@ -95,7 +100,7 @@ pub type Binding = [u8; 6];
 /// A short hash of a block's hash, keyed with the secret of one link.
 pub type Fingerprint = [u8; 8];
 
-/// The payload of one datagram.
+/// The payload of one datagram, or a part of a [`Bundle`].
 #[derive(Clone, Debug, PartialEq)]
 pub enum Frame<'a> {
     /// A block exists.
@@ -206,7 +211,7 @@ pub struct PieceHead {
 impl PieceHead {
     /// The bytes of the frame before the piece itself: 12 to 19, as the height needs.
     pub fn encoded_len(self) -> usize {
-        Frame::Piece(self, &[]).to_vec().len()
+        12 + self.height.0.max(1).ilog2() as usize / 8
     }
 }
 
