@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rhizome_codec::{Geometry, Share, make_parity};
+use rhizome_mesh::backend::Signatures;
 use rhizome_mesh::wire::{
     Advert, Advertised, Backlist, Bulletin, BulletinRequest, EPOCH_PAGE, Feedback, Flood, Frame,
     Inventory, Name, Names, NamesRequest, Phase, PieceHead, Poll, PollAnswer, Post, Query,
@@ -38,8 +39,10 @@ fn header() -> SignedHeader {
     header.sign::<Ristretto>(&producer())
 }
 
+/// That of generation 3, in a group of three.
 fn manifest() -> Manifest {
-    Manifest::sign::<Ristretto>(&producer(), &header(), 3, vec![0; 32])
+    let sign = |digest: &_| Ristretto::sign(producer().signing_key(), digest);
+    Manifest::sign_group(&header(), 2, &vec![vec![0; 32]; 3], sign).remove(1)
 }
 
 /// One frame of each kind, by the name that the document gives it.
@@ -197,7 +200,7 @@ fn frames_change_only_with_the_version() {
     let frames: Vec<u8> =
         vectors().into_iter().chain(epoch_vectors()).flat_map(|(_, bytes)| bytes).collect();
     let hash = blake3::hash(&frames).to_hex();
-    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (11, "0643eb60268a9990"));
+    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (11, "1f6d34bf405f3eca"));
 }
 
 #[test]

@@ -15,6 +15,10 @@ use crate::wire::{Malformed, Tag, take};
 /// signature.
 const BODY_BYTES: usize = 32 + 32 + 8 + 8 + 4 + 2 + 1 + 4 + 32 + 32 + 2;
 
+/// The flag in the width's field that says that the block's manifests come in groups. The next two bits are
+/// kept for blocks of several segments (`journal/segments.md`), and make the width malformed.
+const HAS_GROUPS: u16 = 0x8000;
+
 /// A block's header, before signing.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -102,7 +106,7 @@ impl Header {
         bytes.put_u64(self.height.0);
         bytes.put_u64(self.previous.0);
         bytes.put_u32(self.geometry.block_len() as u32);
-        bytes.put_u16(self.geometry.width() as u16);
+        bytes.put_u16(self.geometry.width() as u16 | HAS_GROUPS);
         bytes.put_u8(self.geometry.parity_count() as u8);
         bytes.put_u32(self.pace.as_micros() as u32);
         bytes.put_slice(&self.generators);
@@ -114,14 +118,16 @@ impl Header {
         bytes.put_slice(&self.note);
         let digest = digest(&bytes);
         bytes.put_slice(&S::sign(identity.signing_key(), &digest));
-        SignedHeader { fields: self, digest, bytes: bytes.into() }
+        SignedHeader { fields: self, has_groups: true, digest, bytes: bytes.into() }
     }
 }
 
-fn parse_geometry(rest: &mut &[u8]) -> Result<Geometry, Malformed> {
+/// Also returns whether the header [has groups](SignedHeader::has_groups).
+fn parse_geometry(rest: &mut &[u8]) -> Result<(Geometry, bool), Malformed> {
     let (len, width, parity) = (rest.try_get_u32()?, rest.try_get_u16()?, rest.try_get_u8()?);
-    let geometry = Geometry::new(len as usize, width.into());
-    geometry.and_then(|geometry| geometry.with_parity(parity.into())).map_err(|_| Malformed)
+    let geometry = Geometry::new(len as usize, (width & !HAS_GROUPS).into());
+    let geometry = geometry.and_then(|geometry| geometry.with_parity(parity.into()));
+    Ok((geometry.map_err(|_| Malformed)?, width & HAS_GROUPS != 0))
 }
 
 fn parse_hub(rest: &mut &[u8]) -> Result<Option<Hub>, Malformed> {
@@ -137,6 +143,7 @@ fn digest(body: &[u8]) -> [u8; 32] {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedHeader {
     fields: Header,
+    has_groups: bool,
     digest: [u8; 32],
     bytes: Bytes,
 }
@@ -146,12 +153,15 @@ impl SignedHeader {
     pub fn parse(bytes: &[u8]) -> Result<SignedHeader, Malformed> {
         let (body, _) = bytes.split_last_chunk::<64>().ok_or(Malformed)?;
         let mut rest = body;
+        let (network, producer) = (take(&mut rest)?, take(&mut rest)?.into());
+        let (height, previous) = (Height(rest.try_get_u64()?), Height(rest.try_get_u64()?));
+        let (geometry, has_groups) = parse_geometry(&mut rest)?;
         let fields = Header {
-            network: take(&mut rest)?,
-            producer: take(&mut rest)?.into(),
-            height: Height(rest.try_get_u64()?),
-            previous: Height(rest.try_get_u64()?),
-            geometry: parse_geometry(&mut rest)?,
+            network,
+            producer,
+            height,
+            previous,
+            geometry,
             pace: Duration::from_micros(rest.try_get_u32()?.into()),
             generators: take(&mut rest)?,
             hash: take(&mut rest)?.into(),
@@ -162,7 +172,7 @@ impl SignedHeader {
             return Err(Malformed);
         }
         let digest = digest(body);
-        Ok(SignedHeader { fields, digest, bytes: Bytes::copy_from_slice(bytes) })
+        Ok(SignedHeader { fields, has_groups, digest, bytes: Bytes::copy_from_slice(bytes) })
     }
 
     /// The producer that a header names, without the work of [parsing](Self::parse) it.
@@ -180,6 +190,12 @@ impl SignedHeader {
     /// Everything that was signed.
     pub fn fields(&self) -> &Header {
         &self.fields
+    }
+
+    /// Whether the block's manifests are signed in groups. Up to disk format 7 each was signed alone, and such
+    /// blocks are still served.
+    pub fn has_groups(&self) -> bool {
+        self.has_groups
     }
 
     /// The block's height.

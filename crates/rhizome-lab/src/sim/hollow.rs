@@ -250,15 +250,23 @@ impl<const CHECKED: bool> Backend for Hollow<CHECKED> {
             Some(number(&share.as_ref()?.chunk).wrapping_sub(generation))
         });
         let first = firsts.next().filter(|&first| firsts.all(|other| other == first))?;
-        let restore = |generation: usize| {
-            let chunk = chunk_of(first.wrapping_add(generation as u32));
-            let unsigned =
-                Manifest::parse(header, generation, [&chunk[..], &[0; 64]].concat().into())?;
-            let signature = signature(&header.fields().producer, unsigned.digest());
-            Some((generation, Share { note: [&chunk[..], &signature].concat().into(), chunk }))
-        };
-        let sources = 0..header.fields().geometry.sources();
-        sources.filter(|&generation| held[generation].is_none()).map(restore).collect()
+        let (fields, mut restored, mut next) = (header.fields(), Vec::new(), 0);
+        let chunk = |generation: usize| chunk_of(first.wrapping_add(generation as u32));
+        while let Some(missing) =
+            (next..fields.geometry.sources()).find(|&source| held[source].is_none())
+        {
+            let group = Manifest::source_group(fields.geometry, missing);
+            let commitments: Vec<_> = group.clone().map(|source| chunk(source).to_vec()).collect();
+            let sign = |digest: &_| signature(&fields.producer, digest);
+            let manifests = Manifest::sign_group(header, group.start, &commitments, sign);
+            next = group.end;
+            for (source, manifest) in
+                group.zip(manifests).filter(|(source, _)| held[*source].is_none())
+            {
+                restored.push((source, Share { chunk: chunk(source), note: manifest.note() }));
+            }
+        }
+        Some(restored)
     }
 
     /// With one word to a generation, one piece settles it.

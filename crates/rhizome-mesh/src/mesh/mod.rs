@@ -129,10 +129,10 @@ impl<B: Backend> Mesh<B> {
                 }
             }
             Outcome::Signed { header, bytes } => self.signed_rival(now, header, bytes),
-            Outcome::Committed { block, generation, manifest } => {
-                if let Some(chunk) = self.producer.chunk(block, generation)
-                    && let Some(transfer) = transfers.find_mut(block)
-                {
+            Outcome::Committed { block, first, manifests } => {
+                for (manifest, generation) in manifests.into_iter().zip(first..) {
+                    let Some(chunk) = self.producer.chunk(block, generation) else { break };
+                    let Some(transfer) = transfers.find_mut(block) else { break };
                     let opened = Opened { manifest, commitments: None };
                     transfer.add_manifest(now, generation, opened, around, &mut out.uplink);
                     transfer.add_chunk(now, generation, chunk, around, &mut out.uplink);

@@ -26,23 +26,40 @@ pub fn check(input: &[u8]) {
             let Ok(header) = SignedHeader::parse(bytes) else { return };
             assert!(header.as_bytes() == bytes && !header.is_signed::<Ristretto>());
             let again = header.fields().clone().sign::<Ristretto>(&Identity::from_secret([1; 32]));
+            let again = if header.has_groups() { again } else { without_groups(&again) };
             assert_eq!(again.digest(), header.digest(), "a header has one encoding");
         }
         Frame::Manifest { generation, manifest, .. } => {
             let header = any_header();
-            let bytes = Bytes::copy_from_slice(manifest);
-            let Some(manifest) = Manifest::parse(&header, generation.into(), bytes) else { return };
-            assert!(!manifest.is_signed::<Ristretto>(&header));
-            // The codec's own decoder of points must accept just what dalek does.
-            let (points, rest) = manifest.commitments().as_chunks();
-            let is_point = |bytes: &[u8; 32]| CompressedRistretto(*bytes).decompress().is_some();
-            let sound =
-                rest.is_empty() && (1..=32).contains(&points.len()) && points.iter().all(is_point);
-            let shape = Shape { pieces: points.len(), width: 1, bytes: 1 };
-            assert_eq!(Ristretto::commitments(manifest.commitments(), shape).is_some(), sound);
+            check_manifest(&without_groups(&header), generation.into(), manifest);
+            check_manifest(&header, generation.into(), manifest);
         }
         _ => {}
     }
+}
+
+/// Reads the bytes as a note that parity has restored, and as a manifest.
+fn check_manifest(header: &SignedHeader, generation: usize, bytes: &[u8]) {
+    if let Some(restored) = Manifest::from_note(header, generation, bytes, &[[7; 32]; 64]) {
+        assert!(restored.note() == bytes && !restored.is_signed::<Ristretto>(header));
+        assert_eq!(Manifest::digest_of_note(header, generation, bytes), Some(*restored.digest()));
+    }
+    let bytes = Bytes::copy_from_slice(bytes);
+    let Some(manifest) = Manifest::parse(header, generation, bytes) else { return };
+    assert!(!manifest.is_signed::<Ristretto>(header));
+    // The codec's own decoder of points must accept just what dalek does.
+    let (points, rest) = manifest.commitments().as_chunks();
+    let is_point = |bytes: &[u8; 32]| CompressedRistretto(*bytes).decompress().is_some();
+    let sound = rest.is_empty() && (1..=32).contains(&points.len()) && points.iter().all(is_point);
+    let shape = Shape { pieces: points.len(), width: 1, bytes: 1 };
+    assert_eq!(Ristretto::commitments(manifest.commitments(), shape).is_some(), sound);
+}
+
+/// The header as disk format 7 has it, with a signature that no longer holds.
+fn without_groups(header: &SignedHeader) -> SignedHeader {
+    let mut bytes = header.as_bytes().to_vec();
+    bytes[84] &= 0x7f;
+    SignedHeader::parse(&bytes).expect("the flag may be clear")
 }
 
 fn any_header() -> SignedHeader {

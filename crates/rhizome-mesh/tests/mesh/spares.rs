@@ -25,6 +25,8 @@ struct Net {
     meshes: Vec<Mesh<Ristretto>>,
     disks: [Option<Block>; 3],
     loads: usize,
+    /// How many signatures the relay's jobs have checked.
+    checks: usize,
     absent: usize,
     /// The relay gets no piece or manifest of the stripes below this.
     dead_lanes: usize,
@@ -45,6 +47,7 @@ impl Net {
             meshes: Vec::new(),
             disks: Default::default(),
             loads: 0,
+            checks: 0,
             absent: LATECOMER,
             dead_lanes,
             loss: 0.1,
@@ -75,6 +78,7 @@ impl Net {
         let (now, mesh) = (self.now, &mut self.meshes[node]);
         mesh.handle_timeout(now);
         while let Some(job) = mesh.poll_job(now) {
+            self.checks += if node == RELAY { job.work().signatures } else { 0 };
             mesh.handle_done(now, job.run());
         }
         while let Some(event) = mesh.poll_event() {
@@ -146,6 +150,19 @@ fn relay_then_serve(mtu: usize, len: usize, dead_lanes: usize) -> u64 {
 #[test]
 fn a_block_is_delivered_without_two_of_its_lanes_and_served_from_disk_with_them() {
     assert!(relay_then_serve(1500, 8 << 20, 2) >= 14);
+}
+
+#[test]
+fn a_relay_checks_one_signature_for_each_group_at_the_least_mtu_and_through_loss() {
+    // The header, the groups of the sources, and one of parity.
+    for (mtu, checks) in [(1280, 1 + 9 + 1), (1500, 1 + 8 + 1)] {
+        let (mut net, block) = Net::publishing(mtu, 8 << 20, 1);
+        net.loss = 0.3;
+        net.run(1500);
+        net.assert_stored(RELAY, &block);
+        assert!(net.meshes[RELAY].counters().restored_generations >= 7);
+        assert_eq!(net.checks, checks);
+    }
 }
 
 #[test]

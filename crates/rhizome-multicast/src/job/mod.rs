@@ -2,6 +2,7 @@
 //!
 //! A job owns all that it needs, so it can run on any thread, and jobs may finish in any order.
 
+mod groups;
 mod restore;
 mod types;
 mod verify;
@@ -15,6 +16,7 @@ use rhizome_overlay::Identity;
 use rhizome_wire::header::{Header, SignedHeader};
 use rhizome_wire::manifest::Manifest;
 
+pub use self::groups::CheckedGroups;
 pub use self::restore::{Restore, Restored};
 pub use self::types::Work;
 pub use self::types::{
@@ -31,29 +33,62 @@ pub struct Job<B: Backend>(pub Task<B>, pub Time);
 pub struct Done<B: Backend>(pub Outcome<B>, pub Time);
 
 pub enum Task<B: Backend> {
-    Sign { identity: Identity, header: Header, bytes: Bytes },
+    Sign {
+        identity: Identity,
+        header: Header,
+        bytes: Bytes,
+    },
     Commit(Commit<B>),
-    Header { from: PeerId, header: SignedHeader, born: Option<Time> },
-    Manifest { from: PeerId, block: BlockId, header: SignedHeader, generation: usize, bytes: Bytes },
-    Verify { challenge: Challenge<B>, suspects: Suspects<B> },
-    Decode { block: BlockId, generation: usize, shape: Shape, rows: Vec<B::Verified> },
-    Parity { block: BlockId, geometry: Geometry, sources: Vec<Share> },
+    Header {
+        from: PeerId,
+        header: SignedHeader,
+        born: Option<Time>,
+    },
+    Manifest {
+        from: PeerId,
+        block: BlockId,
+        header: SignedHeader,
+        groups: CheckedGroups,
+        generation: usize,
+        bytes: Bytes,
+    },
+    Verify {
+        challenge: Challenge<B>,
+        suspects: Suspects<B>,
+    },
+    Decode {
+        block: BlockId,
+        generation: usize,
+        shape: Shape,
+        rows: Vec<B::Verified>,
+    },
+    Parity {
+        block: BlockId,
+        geometry: Geometry,
+        sources: Vec<Share>,
+    },
     Restore(Restore<B>),
-    Hash { block: BlockId, header: SignedHeader, chunks: Vec<Bytes> },
+    Hash {
+        block: BlockId,
+        header: SignedHeader,
+        chunks: Vec<Bytes>,
+    },
 }
 
+/// Commits to a group of generations, and signs their manifests.
 pub struct Commit<B: Backend> {
     pub identity: Identity,
     pub trapdoor: Arc<B::Trapdoor>,
     pub block: BlockId,
     pub header: SignedHeader,
-    pub generation: usize,
-    pub chunk: Bytes,
+    /// The generation of the first chunk.
+    pub first: usize,
+    pub chunks: Vec<Bytes>,
 }
 
 pub enum Outcome<B: Backend> {
     Signed { header: SignedHeader, bytes: Bytes },
-    Committed { block: BlockId, generation: usize, manifest: Manifest },
+    Committed { block: BlockId, first: usize, manifests: Vec<Manifest> },
     Header { from: PeerId, header: SignedHeader, born: Option<Time>, signed: bool },
     Manifest { from: PeerId, block: BlockId, generation: usize, found: Result<Opened<B>, Bytes> },
     Verified { senders: Vec<PeerId>, verdicts: Vec<(Origin, Verdict<B>)> },
@@ -71,17 +106,22 @@ impl<B: Backend> Job<B> {
                 let header = Header { hash: B::hash(&bytes), ..header }.sign::<B>(&identity);
                 Outcome::Signed { header, bytes }
             }
-            Task::Commit(Commit { identity, trapdoor, block, header, generation, chunk }) => {
-                let shape = Shape::of(header.fields().geometry, generation);
-                let commitments = B::commit(&trapdoor, &chunk, shape);
-                let manifest = Manifest::sign::<B>(&identity, &header, generation, commitments);
-                Outcome::Committed { block, generation, manifest }
+            Task::Commit(Commit { identity, trapdoor, block, header, first, chunks }) => {
+                let commit = |(chunk, generation)| {
+                    B::commit(&trapdoor, chunk, Shape::of(header.fields().geometry, generation))
+                };
+                let commitments: Vec<_> = chunks.iter().zip(first..).map(commit).collect();
+                let sign = |digest: &_| B::sign(identity.signing_key(), digest);
+                let manifests = Manifest::sign_group(&header, first, &commitments, sign);
+                Outcome::Committed { block, first, manifests }
             }
             Task::Header { from, header, born } => {
                 Outcome::Header { from, signed: header.is_signed::<B>(), header, born }
             }
-            Task::Manifest { from, block, header, generation, bytes } => {
-                let found = Opened::verify(&header, generation, bytes.clone()).ok_or(bytes);
+            Task::Manifest { from, block, header, groups, generation, bytes } => {
+                let found = Manifest::parse(&header, generation, bytes.clone())
+                    .and_then(|manifest| Opened::verify(&header, &groups, generation, manifest))
+                    .ok_or(bytes);
                 Outcome::Manifest { from, block, generation, found }
             }
             Task::Verify { challenge, suspects } => {
@@ -114,12 +154,17 @@ impl<B: Backend> Job<B> {
             Task::Sign { header, .. } => {
                 Work { signed: 1, hashed: header.geometry.block_len(), ..none }
             }
-            Task::Commit(Commit { header, generation, .. }) => {
-                Work { signed: 1, committed: pieces(header, *generation), ..none }
-            }
+            Task::Commit(Commit { header, first, chunks, .. }) => Work {
+                signed: if header.has_groups() { 1 } else { chunks.len() },
+                committed: (0..chunks.len()).map(|position| pieces(header, first + position)).sum(),
+                ..none
+            },
             Task::Header { .. } => Work { signatures: 1, ..none },
-            Task::Manifest { header, generation, .. } => {
-                Work { signatures: 1, decompressed: pieces(header, *generation), ..none }
+            Task::Manifest { header, groups, generation, bytes, .. } => {
+                let manifest = Manifest::parse(header, *generation, bytes.clone());
+                let is_checked = manifest.is_some_and(|manifest| groups.contains(&manifest));
+                let signatures = usize::from(!is_checked);
+                Work { signatures, decompressed: pieces(header, *generation), ..none }
             }
             Task::Verify { suspects, .. } => {
                 let undecoded = || suspects.runs.iter().filter(|run| run.decoded.is_none());

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rhizome_wire::header::SignedHeader;
+use rhizome_wire::manifest::Manifest;
 
+use super::groups::CheckedGroups;
 use super::types::{BlockId, Challenge, Opened, Work};
 use crate::backend::Backend;
 use crate::backend::{Claim, Shape, Share, Verdict};
@@ -15,7 +17,10 @@ use crate::backend::{Claim, Shape, Share, Verdict};
 pub struct Restore<B: Backend> {
     pub block: BlockId,
     pub header: SignedHeader,
-    /// For each generation, its chunk and manifest if it is decoded.
+    pub groups: CheckedGroups,
+    /// For each source, the digest of its manifest if that has come.
+    pub digests: Vec<Option<[u8; 32]>>,
+    /// For each generation, its chunk and its manifest's note if it is decoded.
     pub held: Vec<Option<Share>>,
     /// For each generation that is not decoded, its manifest if that has come.
     pub opened: Vec<Option<Opened<B>>>,
@@ -31,10 +36,18 @@ pub struct Restored<B: Backend> {
 impl<B: Backend> Restore<B> {
     /// Gives nothing if the parity is false.
     pub(super) fn run(mut self) -> Option<Vec<Restored<B>>> {
-        let mut found = Vec::new();
-        for (generation, Share { chunk, note }) in B::restore(&self.header, &self.held)? {
-            let known = self.opened[generation].take();
-            let opened = known.or_else(|| Opened::verify(&self.header, generation, note))?;
+        let (header, mut found) = (&self.header, Vec::new());
+        let restored = B::restore(header, &self.held)?;
+        for (generation, share) in &restored {
+            let digest = &mut self.digests[*generation];
+            *digest = digest.or_else(|| Manifest::digest_of_note(header, *generation, &share.note));
+        }
+        let digests: Vec<_> = self.digests.into_iter().collect::<Option<_>>()?;
+        for (generation, Share { chunk, note }) in restored {
+            let opened = self.opened[generation].take().or_else(|| {
+                let manifest = Manifest::from_note(header, generation, &note, &digests)?;
+                Opened::verify(header, &self.groups, generation, manifest)
+            })?;
             found.push(Restored { generation, opened, chunk });
         }
         let mut claims = Vec::new();
@@ -56,7 +69,7 @@ impl<B: Backend> Restore<B> {
             work.batch_generations += 1;
             work.batch_pieces += geometry.pieces(generation);
             if self.opened[generation].is_none() {
-                work.signatures += 1;
+                work.signatures += usize::from(!self.groups.covers(generation));
                 work.decompressed += geometry.pieces(generation);
             }
         }

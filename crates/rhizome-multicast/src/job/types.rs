@@ -8,6 +8,7 @@ use rhizome_wire::header::SignedHeader;
 use rhizome_wire::manifest::Manifest;
 use rhizome_wire::names::Height;
 
+use super::groups::CheckedGroups;
 use crate::backend::{Backend, Shape};
 
 /// How much of each kind of work a job is, so that a simulator can charge for it.
@@ -132,10 +133,14 @@ pub struct Opened<B: Backend> {
 }
 
 impl<B: Backend> Opened<B> {
-    pub(super) fn verify(header: &SignedHeader, generation: usize, bytes: Bytes) -> Option<Self> {
+    pub(super) fn verify(
+        header: &SignedHeader,
+        groups: &CheckedGroups,
+        generation: usize,
+        manifest: Manifest,
+    ) -> Option<Self> {
         let shape = Shape::of(header.fields().geometry, generation);
-        let manifest = Manifest::parse(header, generation, bytes)?;
-        manifest.is_signed::<B>(header).then(|| Opened {
+        groups.is_signed::<B>(header, &manifest).then(|| Opened {
             commitments: B::commitments(manifest.commitments(), shape).map(Arc::new),
             manifest,
         })

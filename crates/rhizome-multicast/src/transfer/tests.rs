@@ -380,7 +380,7 @@ fn a_node_that_is_starved_most_of_the_time_still_leaves_a_late_parent() {
 fn an_unanswered_tail_is_sent_again_at_uneven_intervals() {
     let waits = (1150..1180).step_by(4).map(|age| {
         let mut node = Node::live();
-        let manifests = vec![Bytes::from(vec![0; 96]); GENERATIONS];
+        let manifests = vec![Bytes::from([0, 1].repeat(48)); GENERATIONS];
         node.transfer.load(node.now(), manifests, &vec![0; BLOCK_LEN].into());
         let mut reports = vec![RankReport::new(32, true, false); GENERATIONS];
         reports[0] = RankReport::new(30, true, true);
@@ -413,7 +413,7 @@ fn a_peer_is_asked_for_much_only_once_it_has_delivered() {
 #[test]
 fn a_request_is_served_once_and_repaired_when_feedback_accounts_for_what_was_in_flight() {
     let mut node = Node::new(ME);
-    let manifests = vec![Bytes::from(vec![0; 96]); GENERATIONS];
+    let manifests = vec![Bytes::from([0, 1].repeat(48)); GENERATIONS];
     node.transfer.load(node.now(), manifests, &vec![0; BLOCK_LEN].into());
     let mut sends = |rank, through| {
         let feedback = node.feedback(vec![RankReport::new(rank, true, true)]);
@@ -428,7 +428,7 @@ fn a_request_is_served_once_and_repaired_when_feedback_accounts_for_what_was_in_
 #[test]
 fn only_a_peer_that_began_on_a_block_before_its_deadline_is_served_as_live() {
     let mut node = Node::live();
-    let manifests = vec![Bytes::from(vec![0; 96]); GENERATIONS];
+    let manifests = vec![Bytes::from([0, 1].repeat(48)); GENERATIONS];
     node.transfer.load(node.now(), manifests, &vec![0; BLOCK_LEN].into());
     node.hear_has(PARENT, 0);
     node.now_ms += 2000;

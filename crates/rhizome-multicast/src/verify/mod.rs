@@ -266,8 +266,9 @@ impl<B: Backend> Verifier<B> {
         as_evidence: bool,
     ) -> Option<(Task<B>, Bytes)> {
         let state = block.generations().get(generation)?;
-        let is_new =
-            state.manifest().map_or(!block.is_own(), |known| known.bytes() != bytes && as_evidence);
+        let is_new = state
+            .manifest()
+            .map_or(!block.is_own(), |known| as_evidence && !known.is_repeated_by(bytes));
         (is_new && state.admits_manifest(bytes) && self.begin_manifest(from)).then(|| {
             let (header, bytes) = (block.header().clone(), Bytes::copy_from_slice(bytes));
             (
@@ -275,6 +276,7 @@ impl<B: Backend> Verifier<B> {
                     from,
                     block: block.id(),
                     header,
+                    groups: block.groups().clone(),
                     generation,
                     bytes: bytes.clone(),
                 },

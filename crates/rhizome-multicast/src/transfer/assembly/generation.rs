@@ -177,7 +177,7 @@ impl<B: Backend> Generation<B> {
     /// The generation's chunk and manifest, once both are here. They are the input to the Reed-Solomon
     /// code.
     pub(super) fn share(&self) -> Option<Share> {
-        Some(Share { chunk: self.chunk()?.clone(), note: self.manifest.as_ref()?.bytes().clone() })
+        Some(Share { chunk: self.chunk()?.clone(), note: self.manifest.as_ref()?.note() })
     }
 
     /// The generation's manifest, if that has come and the chunk has not.

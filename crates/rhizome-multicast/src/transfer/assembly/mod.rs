@@ -25,7 +25,7 @@ use rhizome_wire::wire::RankReport;
 pub use self::generation::{Arrival, Generation};
 use crate::backend::{Backend, Shape, Undecodable};
 use crate::event::Block;
-use crate::job::{BlockId, Challenge, Opened, Restore, Restored, Task, Ticket};
+use crate::job::{BlockId, Challenge, CheckedGroups, Opened, Restore, Restored, Task, Ticket};
 use crate::time::LIVE_FOR;
 
 /// The [setback](Assembly::setback) of a block that is one height from the position. It is small,
@@ -80,6 +80,7 @@ pub enum Completion {
 pub struct Assembly<B: Backend> {
     id: BlockId,
     header: SignedHeader,
+    groups: CheckedGroups,
     producer: PeerId,
     /// The generators that the block's header names. They are empty only for a block from the disk.
     generators: Bytes,
@@ -117,6 +118,7 @@ impl<B: Backend> Assembly<B> {
         Assembly {
             id,
             header,
+            groups: CheckedGroups::default(),
             producer,
             generators: Bytes::new(),
             root: producer,
@@ -205,6 +207,10 @@ impl<B: Backend> Assembly<B> {
 
     pub fn header(&self) -> &SignedHeader {
         &self.header
+    }
+
+    pub fn groups(&self) -> &CheckedGroups {
+        &self.groups
     }
 
     pub fn geometry(&self) -> Geometry {
@@ -494,7 +500,11 @@ impl<B: Backend> Assembly<B> {
         let held = self.generations.iter().map(Generation::share).collect();
         let opened = self.generations.iter().map(Generation::opened).collect();
         let challenge = challenge(&self.generators);
-        Some(Task::Restore(Restore { block, header, held, opened, challenge }))
+        let sources = self.generations[..self.sources].iter();
+        let digests =
+            sources.map(|source| source.manifest().map(Manifest::digest).copied()).collect();
+        let groups = self.groups.clone();
+        Some(Task::Restore(Restore { block, header, groups, digests, held, opened, challenge }))
     }
 
     /// Returns the generations that a worker restored, or `None` if the parity proved false. It

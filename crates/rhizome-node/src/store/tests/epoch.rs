@@ -87,13 +87,14 @@ fn no_epoch_is_saved_while_the_release_before_could_take_the_directory_back() {
     assert!(store.save_epoch(b"first").is_err());
     disk.set_full(false);
     store.save_epoch(b"first").unwrap();
-    assert!(matches!(open_as(6, &disk), Err(OpenError::Format(7))));
+    assert!(matches!(open_as(6, &disk), Err(OpenError::Format(Label::FORMAT))));
 }
 
 #[test]
 fn the_origin_outlasts_a_migration_that_is_cut_short_anywhere() {
     use Origin::{Copies, Juries, Own};
-    for (format, origin) in [(1, Copies), (4, Copies), (5, Copies), (6, Juries), (7, Own)] {
+    for (format, origin) in [(1, Copies), (4, Copies), (5, Copies), (6, Juries), (7, Own), (8, Own)]
+    {
         for (operations, seed) in (0..).flat_map(|count| (0..4).map(move |seed| (count, seed))) {
             let disk = FakeDisk::default();
             TestBlock::at(1).deliver(&open_as(format, &disk).unwrap().0).unwrap();

@@ -132,6 +132,11 @@ async fn format_6_with_blocks_of_format_5_keeps_the_earlier_origin() {
 }
 
 #[tokio::test]
+async fn format_7_opens_whole() {
+    opens_whole("7", 7, Origin::Own).await;
+}
+
+#[tokio::test]
 async fn blocks_of_formats_5_to_7_are_served_to_a_node_with_an_empty_disk() {
     tokio::join!(is_served("5"), is_served("6"), is_served("7"));
 }
