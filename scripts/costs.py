@@ -23,12 +23,12 @@ from cpu import BLOCKS, RELAYS, SCENARIO, Stack, sample
 ACCOUNTS = {
     "client": r"^(?!packets|worker|write-|deliver|sync|read)",
     "disk": r"^(?!packets|worker)",
-    "whole-blocks": r"Restore<B>::run|parity::|Backend>::matches",
     "manifests": r"Opened<B>::|Commitments::parse|verify_strict",
     "checking": r"job::verify|codec::verify",
-    "decoding": r"codec::decode|Job<B>::run",
+    "decoding": r"codec::decode|^packets.*Job<B>::run",
+    "whole-blocks": r"Job<B>::run",
     "mixing": r"Transfer<B>::serve",
-    "sending": r"::transmit|aes_gcm_encrypt",
+    "sending": r"transmit|Socket::send|aes_gcm_encrypt",
     "receiving": r"::receive|aes_gcm_decrypt|::handle_done|::poll_job",
     "turns": "",
 }

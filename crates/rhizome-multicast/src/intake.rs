@@ -21,7 +21,6 @@ use crate::neighbourhood::Neighbourhood;
 use crate::output::{Output, Report};
 use crate::score::Observation;
 use crate::slot::{Sender, Slot, SlotSet};
-use crate::tick::Tick;
 use crate::transfer::{Assembly, Transfer};
 use crate::transfers::Transfers;
 use crate::verify::{Refusal, Unverified, Verifier};
@@ -61,12 +60,11 @@ pub struct Intake<B: Backend> {
     verifier: Verifier<B>,
     /// The checks of manifests of blocks that are not listed, which give way to all other jobs.
     unlisted: VecDeque<Task<B>>,
-    pub(crate) tick: Tick,
 }
 
 impl<B: Backend> Intake<B> {
     pub fn new(verifier: Verifier<B>) -> Self {
-        Intake { verifier, unlisted: VecDeque::new(), tick: Tick::default() }
+        Intake { verifier, unlisted: VecDeque::new() }
     }
 
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
@@ -106,11 +104,6 @@ impl<B: Backend> Intake<B> {
     /// The neighbours that must be sent no pieces until more of theirs are verified.
     pub fn overdue(&self, now: Time, around: &Neighbourhood) -> SlotSet {
         self.verifier.overdue(now, around)
-    }
-
-    /// Until when more pieces are expected, and none of them is pressing.
-    pub fn gathering_until(&self) -> Time {
-        self.tick.next()
     }
 
     // ---- Frames ----

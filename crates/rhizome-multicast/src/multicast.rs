@@ -22,7 +22,7 @@ use crate::output::Output;
 use crate::sampler::Sampler;
 use crate::score::Scores;
 use crate::slot::{Sender, Slot};
-use crate::tick;
+use crate::tick::{self, Tick};
 use crate::time::{TIMER_SLACK, Timer};
 use crate::transfer::{Link, Transfer};
 use crate::transfers::Transfers;
@@ -46,6 +46,7 @@ pub struct Multicast<B: Backend> {
     pub sampler: Sampler,
     /// For coding coefficients and for breaking ties. Nothing is lost if it can be predicted.
     pub rng: SmallRng,
+    tick: Tick,
     /// When the next upkeep is due if the node has work, until it is known to have some.
     busy_upkeep: Option<Time>,
 }
@@ -88,6 +89,7 @@ impl<B: Backend> Multicast<B> {
             out,
             sampler: Sampler::default(),
             rng,
+            tick: Tick::default(),
             busy_upkeep: None,
         })
     }
@@ -97,7 +99,7 @@ impl<B: Backend> Multicast<B> {
     /// When the datagram in hand would have been read, had the driver not slept until the tick.
     #[inline]
     pub fn without_tick(&self, now: Time) -> Time {
-        now - (self.intake.tick.next().min(now) - self.around.socket.read_through(now))
+        now - (self.tick.next().min(now) - self.around.socket.read_through(now))
     }
 
     /// Keeps the time for which the driver chose to leave a datagram unread out of its link's delays.
@@ -110,8 +112,8 @@ impl<B: Backend> Multicast<B> {
     }
 
     /// Takes note of how late the driver has come to the timers, and sets the next tick.
-    pub fn record_lateness(&mut self, now: Time) {
-        let late = now - self.out.timers.next().max(self.intake.tick.next());
+    pub fn begin_turn(&mut self, now: Time) {
+        let late = now - self.out.timers.next().max(self.tick.next());
         self.around.congestion.record_stall(now, late);
         if late > TIMER_SLACK {
             let stall = (late - TIMER_SLACK).min(LONGEST_STALL);
@@ -123,7 +125,7 @@ impl<B: Backend> Multicast<B> {
             .any(|transfer| transfer.is_ending() && transfer.block().lacking() > 0);
         let Neighbourhood { socket, congestion, .. } = &self.around;
         let rate = congestion.uplink_rate().max(congestion.downlink_rate());
-        self.intake.tick.begin_turn(socket.read_through(now), is_ending, rate);
+        self.tick.begin_turn(socket.read_through(now), is_ending, rate);
     }
 
     /// A node that has asked for something, or has news, sees to it sooner than on the links' beat.
@@ -156,6 +158,11 @@ impl<B: Backend> Multicast<B> {
                 .min(self.intake.poll_timeout(&self.around)),
             None => timers,
         }
+    }
+
+    /// Until when the driver may sleep through datagrams and timers.
+    pub fn gathering_until(&self) -> Time {
+        self.tick.next().min(self.out.uplink.poll_timeout())
     }
 
     // ---- Blocks ----
@@ -200,7 +207,7 @@ impl<B: Backend> Multicast<B> {
         if matches!(fate, Fate::Innovative | Fate::Surplus) {
             let bytes = piece_wire_bytes(self.config.roster.width());
             around.socket.record_piece(without_tick);
-            self.intake.tick.record_pieces(now, 1);
+            self.tick.record_pieces(now, 1);
             around.congestion.received(now, from.slot, bytes, fate == Fate::Innovative);
         }
         fate
@@ -262,7 +269,7 @@ impl<B: Backend> Multicast<B> {
 
     fn poll_padding(&mut self, now: Time, out: &mut Vec<u8>) -> Option<Transmit> {
         if now < self.padding_at() {
-            self.intake.tick.end_by(self.padding_at());
+            self.tick.end_by(self.padding_at());
             return None;
         }
         let ((slot, packets), frame_len) = (self.around.congestion.poll_padding()?, PADDING_LEN);
@@ -314,7 +321,7 @@ impl<B: Backend> Multicast<B> {
             {
                 let bytes = run.wire_bytes(self.overlay.stats(peer)?.path.address);
                 self.out.uplink.record_burst(now, slot, bytes);
-                self.intake.tick.record_pieces(now, run.frames.len() / run.frame_len);
+                self.tick.record_pieces(now, run.frames.len() / run.frame_len);
                 return Some(run);
             }
         }
@@ -326,7 +333,7 @@ impl<B: Backend> Multicast<B> {
     fn lead(&self, now: Time) -> Duration {
         let congestion = &self.around.congestion;
         let has_queue = congestion.run_rate() == congestion.uplink_rate();
-        if has_queue && now < self.intake.tick.next() && !congestion.wants_padding() {
+        if has_queue && now < self.tick.next() && !congestion.wants_padding() {
             tick::period(congestion.uplink_rate())
         } else {
             Duration::ZERO

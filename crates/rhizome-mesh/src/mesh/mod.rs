@@ -181,7 +181,7 @@ impl<B: Backend> Mesh<B> {
 
     /// Does whatever is due. Calling it early does no harm.
     pub fn handle_timeout(&mut self, now: Time) {
-        self.multicast.record_lateness(now);
+        self.multicast.begin_turn(now);
         self.multicast.overlay.handle_timeout(now);
         self.follow_overlay(now);
         if self.multicast.out.timers.has_expired(Timer::Upkeep, now) {
@@ -220,7 +220,7 @@ impl<B: Backend> Mesh<B> {
     /// While pieces stream in, waking for each datagram and timer costs more than the work does.
     /// Until this time a driver may leave both to pile up. The uplink is never left idle for it.
     pub fn gathering_until(&self) -> Time {
-        self.multicast.intake.gathering_until().min(self.multicast.out.uplink.poll_timeout())
+        self.multicast.gathering_until()
     }
 
     /// The next piece of work for a worker thread. Those given first matter most.
