@@ -66,7 +66,8 @@ pub fn decode(rows: &[VerifiedPiece], byte_len: usize) -> Result<Vec<u8>, Decode
     Ok(bytes)
 }
 
-/// Shows `take` each strip of some source pieces at a time, with their numbers. Nothing if the rows are dependent.
+/// Shows `take` a strip's number, the numbers of some source pieces, and that strip of each. Nothing
+/// if the rows are dependent.
 fn solve(
     rows: &[VerifiedPiece],
     width: usize,
@@ -119,10 +120,9 @@ fn solve(
 
     let weights_of = |row| {
         let mut weights = Weights::default();
-        lines[..pieces]
-            .iter()
-            .zip(tableau.row(row))
-            .for_each(|(&line, entry)| weights[line] = entry);
+        for (&line, entry) in lines[..pieces].iter().zip(tableau.row(row)) {
+            weights[line] = entry;
+        }
         weights
     };
     let weights: Vec<_> = tableau.pivots().iter().map(|pivot| weights_of(pivot.row)).collect();

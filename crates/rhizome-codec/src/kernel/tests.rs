@@ -13,7 +13,7 @@ type Form = fn(&Scalar) -> Limbs;
 /// Values around zero, ℓ and every word and limb boundary.
 fn extremes() -> Vec<Scalar> {
     let power = |bits| (0..bits).fold(Scalar::ONE, |value, _| value + value);
-    [0, 26, 32, 52, 64, 104, 125, 128, 156, 192, 208, 251, 252]
+    [0, 26, 32, 51, 52, 64, 104, 125, 128, 156, 192, 204, 208, 251, 252]
         .into_iter()
         .flat_map(|bits| [power(bits) - Scalar::ONE, power(bits), -power(bits)])
         .collect()
@@ -138,7 +138,9 @@ fn transforms_match_dalek() {
     for (values, terms) in cases(LINES * LEN, rng).iter().zip([LINES, 1, 7].into_iter().cycle()) {
         let random =
             std::array::from_fn(|_| rng.random_range(-MOST..=MOST) >> rng.random_range(0..50));
-        let weights = [[MOST; LINES], [MOST - 1; LINES], [-MOST; LINES], [0; LINES], random];
+        let opposed = std::array::from_fn(|term| [MOST, -MOST][term % 2]);
+        let weights =
+            [[MOST; LINES], [MOST - 1; LINES], [-MOST; LINES], [0; LINES], opposed, random];
         let scale = values[rng.random_range(0..values.len())];
         let expected = |weights: &Weights, position: usize| {
             let weight = |t: usize| field::to_scalar(&field::from_integer(weights[t]));
@@ -160,6 +162,41 @@ fn transforms_match_dalek() {
                         .for_each(|at| assert_is(to.get(line, at), expected(weights, at), kernel));
                 }
             }
+        }
+    }
+}
+
+#[test]
+fn source_pieces_go_back_to_their_bytes_unless_any_element_has_a_bit_too_many() {
+    let rng = &mut StdRng::seed_from_u64(9);
+    for (width, kernel) in (1..=crate::MAX_WIDTH)
+        .flat_map(|width| Kernel::available().map(move |kernel| (width, kernel)))
+    {
+        kernel.select();
+        let bytes = Vec::from_iter(
+            (0..2 * crate::geometry::piece_capacity(width)).map(|_| rng.random::<u8>()),
+        );
+        let mut lines = Lines::default();
+        lines.extend_to(width);
+        lines.load_source(&bytes, 2, width);
+        // A decode leaves any numbers past the width.
+        (width..width.next_multiple_of(8))
+            .for_each(|at| lines.set(0, at, unreduced(&-Scalar::ONE)));
+        let store = |lines: &Lines| {
+            let mut out = vec![0xff; bytes.len()];
+            let fits = |strip| store_source((0..2).zip(lines.strip(strip)), strip, width, &mut out);
+            (0..width.div_ceil(8)).all(fits).then_some(out)
+        };
+        assert_eq!(store(&lines).as_ref(), Some(&bytes), "width {width}, {kernel:?}");
+        for at in 0..width {
+            let (kept, has_nibble) = (lines.get(0, at), at < width / 2 * 2);
+            lines.set(
+                0,
+                at,
+                Limbs::from_element(&[0, 0, 0, 1 << if has_nibble { 60 } else { 56 }]),
+            );
+            assert_eq!(store(&lines), None, "element {at} of {width}, {kernel:?}");
+            lines.set(0, at, kept);
         }
     }
 }

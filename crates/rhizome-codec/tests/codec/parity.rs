@@ -92,6 +92,19 @@ fn the_most_parity_stand_in_for_as_many_sources() {
 }
 
 #[test]
+fn every_kernel_restores_from_the_parity_of_every_other() {
+    let rng = &mut rng(7);
+    for producer in Kernel::available() {
+        producer.select();
+        let coded = Coded::new(35, 90, 777, 20, rng);
+        for relay in Kernel::available() {
+            relay.select();
+            coded.assert_restores(&sample(rng, 110, 20).into_vec());
+        }
+    }
+}
+
+#[test]
 fn any_number_of_parity_generations_restores_blocks_of_any_length() {
     let rng = &mut rng(6);
     for parity in 1..=MAX_PARITY {
