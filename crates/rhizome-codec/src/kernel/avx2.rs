@@ -39,6 +39,7 @@ pub(super) fn is_detected() -> bool {
 
 #[target_feature(enable = "avx2,bmi2,fma")]
 pub(super) fn vectorise<T>(work: impl FnOnce(Kernel) -> T) -> T {
+    super::align_stack();
     work(Kernel(Instructions::Avx2))
 }
 

@@ -20,6 +20,7 @@ pub(super) fn is_detected() -> bool {
 
 #[target_feature(enable = "avx512ifma,avx512bw,avx512vl,bmi2")]
 pub(super) fn vectorise<T>(work: impl FnOnce(Kernel) -> T) -> T {
+    super::align_stack();
     work(Kernel(Instructions::Ifma))
 }
 

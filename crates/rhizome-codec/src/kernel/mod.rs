@@ -58,6 +58,14 @@ pub(crate) fn prefetch<T>(values: &[T]) {
     _ = values;
 }
 
+/// Aligns the caller's stack frame to a cache line. The compiler does not do that just for the vectors
+/// that it spills, which then straddle lines or not, as the process's stack happens to lie.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn align_stack() {
+    std::hint::black_box(&mut std::mem::MaybeUninit::<Vector>::uninit());
+}
+
 /// An instruction set for the field arithmetic that this processor is known to have.
 ///
 /// The fastest is used without asking. All give the same results, bit for bit. The vector kernels
