@@ -16,8 +16,9 @@ Only the last was built. All figures are calculated.
 
 ## The rules
 
-- The lot's word holds for no later time than that of four of the seven.
-- A child epoch may confirm while just under a third of the old seats are still in office. Four of seven are among those at one node in six. So **one** lookout that is out of office voids the round, and the node reads all witnesses.
-  All seven are among those at one node in 2,200, and only until one of them has followed the rest. Loss of the others' answers raises that share.
-- The round before stays good, so a lookout that lies or restarts makes no node unready. A liar can make the ninth of all nodes that drew it read all witnesses.
+- The lot's word holds for no later time than one at which all seven have voted, and four have agreed. It never goes back.
+- A block can be confirmed while just under a third of the seats are still in office and in reach. Four of seven are among those at one node in six, and all seven at one in 2,200.
+- So one lookout that abstains or is silent makes the node read all witnesses. If those agree, its seat is drawn again.
+
+We first let only an abstention void a round. [A cut around the seats](bugs/cut-around-the-seats.md) showed that silence must too.
 - When a node moves on, its lot's last word lasts its 5 s, as that of former witnesses does.

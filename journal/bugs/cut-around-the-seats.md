@@ -1,6 +1,6 @@
 # A cut around the witnesses' seats leaves nodes ready without a confirmed block
 
-**Status:** open. **Found by:** [the audit](../../docs/audit.md), simulated.
+**Status:** fixed. **Found by:** [the audit](../../docs/audit.md), simulated.
 
 **How it showed.** Of 200 members, the producer was cut off with 43 of the 64 seats, and got a 201. Of the 133 other nodes outside that had no seat, 16 stayed ready, most for 30 s or more.
 In a second run, one witness abstained with stamps that were 4 s old, and so made a node unready.
@@ -8,4 +8,8 @@ In a second run, one witness abstained with stamps that were 4 s old, and so mad
 **Cause.** A silent lookout voids no round, so four lookouts among the other 21 seats are enough. By calculation one node in six has those. The seats are public, so a cut can aim at them.
 And `Lot::follow_lookouts` moves the lot's word back to before the poll that a lookout names.
 
-**Test.** Both of `crates/rhizome-lab/tests/control_plane/worst_cases/lookouts.rs` are expected to fail.
+**Fix.** The lot's word moves only to a time at which all seven lookouts have voted, and never back. A lookout that is silent for a second, or abstains, sets off a read of all witnesses. It is replaced only if that read succeeds.
+
+**Test.** Both of `crates/rhizome-lab/tests/control_plane/worst_cases/lookouts.rs`.
+
+**Cost.** A few more reads of all witnesses after one has failed. By calculation, one node in 2,200 still has all its lookouts outside such a cut.

@@ -1,38 +1,69 @@
 //! The secret lot that stands in for drawn witnesses between a node's reads of those.
 //!
-//! The lot speaks only for the epoch whose stakes it was drawn by, and most of its members hear of a handover late.
-//! So each round also polls a few of the witnesses, the *lookouts*. A child epoch confirms nothing until over two
-//! thirds of the seats have left office.
+//! The lot speaks only for the epoch whose stakes it was drawn by, and most of its members hear late of a handover,
+//! or of a cut around the witnesses. So each round also polls a few of the witnesses, the *lookouts*. A block is
+//! confirmed out of this node's sight only if over two thirds of the seats have left office or are out of reach.
 //!
-//! Invariant: the lot's word holds for no later time than that of the lookouts.
+//! Invariants:
+//! - The lot's word holds for no later time than one at which all lookouts have voted, and most have agreed.
+//! - A lookout that fails is replaced only after most witnesses have agreed since, so no cut can choose the lookouts.
 
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use rhizome_link::{PeerId, Time};
+use rhizome_overlay::{PublicKey, WitnessSet};
 
 use super::POLL_EVERY;
 use super::holdings::Holdings;
 use super::panel::Panel;
 use super::read::{Asker, Read, STALE_AFTER};
 
+/// The lookouts have so many seats. All are among a given third at one node in 2,200.
+const LOOKOUTS: usize = 7;
+/// A lookout has failed if its vote has been wanted for this long. That leaves time to read all the witnesses.
+const VOTES_WITHIN: Duration = Duration::from_millis(1250);
+
 pub(super) struct Lot {
     pub members: Read,
     lookouts: Read,
+    seats: Vec<PublicKey>,
+    lapse: Option<Lapse>,
+    rng: SmallRng,
+}
+
+/// A lookout has not voted in a round.
+#[derive(Clone, Copy)]
+struct Lapse {
+    round: Time,
+    noticed_at: Time,
 }
 
 impl Lot {
-    pub fn new(now: Time, (members, lookouts): (Panel, Panel)) -> Lot {
-        let mut members = Read::new(now, members);
+    /// `seed` draws the lookouts from the `witnesses`.
+    pub fn new(now: Time, members: Panel, witnesses: &Panel, seed: u64) -> Lot {
+        let (mut members, mut rng) = (Read::new(now, members), SmallRng::seed_from_u64(seed));
         members.ended_at = Time::ZERO;
-        Lot { members, lookouts: Read::new(now, lookouts) }
+        let seats = Vec::from_iter((0..LOOKOUTS).filter_map(|_| draw(&witnesses.set, &mut rng)));
+        Lot {
+            members,
+            lookouts: Read::new(now, witnesses.of_seats(&seats)),
+            seats,
+            lapse: None,
+            rng,
+        }
     }
 
     pub fn is_of_epoch(&self, witnesses: &Panel) -> bool {
         self.lookouts.panel.kind == witnesses.kind
+            && self.seats.iter().all(|seat| witnesses.set.contains(seat))
     }
 
     /// Changes to panels of the same epoch, whose members keep their votes.
-    pub fn set_panels(&mut self, (members, lookouts): (Panel, Panel)) {
+    pub fn set_panels(&mut self, members: Panel, witnesses: &Panel) {
         self.members.set_panel(members);
-        self.lookouts.set_panel(lookouts);
+        self.lookouts.set_panel(witnesses.of_seats(&self.seats));
     }
 
     pub fn is_lookout(&self, member: PeerId) -> bool {
@@ -52,7 +83,7 @@ impl Lot {
     pub fn vouches(&self, now: Time, asker: &Asker) -> bool {
         let lately = now - 2 * POLL_EVERY;
         self.members.ended_at >= lately
-            && self.lookouts.abstained_at().is_none()
+            && self.lapse.is_none()
             && self.members.is_answered(lately, asker)
             && self.members.word_since(now - STALE_AFTER, asker).is_some()
     }
@@ -64,12 +95,37 @@ impl Lot {
         self.follow_lookouts(now, asker);
     }
 
-    /// Restores the invariant. Most lookouts may be among the last third to leave office, so a single one that has
-    /// left voids the round. The round before stays good, so a liar can make no node unready.
+    /// Moves the lot's word up to that of the lookouts. It never goes back, so a liar can make no node unready.
     pub fn follow_lookouts(&mut self, now: Time, asker: &Asker) {
-        self.members.ended_at = match self.lookouts.abstained_at() {
-            Some(at) => self.members.ended_at.min(at - POLL_EVERY),
-            None => self.lookouts.as_of(now, asker).unwrap_or(Time::ZERO),
-        };
+        let voted_at = self.seats.iter().map(|seat| self.lookouts.voted_at(seat)).min().flatten();
+        if voted_at > Some(self.members.ended_at)
+            && let Some(as_of) = voted_at.min(self.lookouts.as_of(now, asker))
+        {
+            self.members.ended_at = self.members.ended_at.max(as_of);
+        }
     }
+
+    /// Notices lookouts that fail, and replaces them once the `witnesses` have been read.
+    pub fn review_lookouts(&mut self, now: Time, asker: &Asker, witnesses: &Read) {
+        let Lot { lookouts, seats, rng, .. } = self;
+        if now - lookouts.wanted >= VOTES_WITHIN || lookouts.has_abstainer() {
+            self.lapse.get_or_insert(Lapse { round: lookouts.wanted, noticed_at: now });
+        }
+        let Some(Lapse { round, noticed_at }) = self.lapse else { return };
+        let mut failed =
+            seats.iter_mut().filter(|seat| lookouts.voted_at(seat) < Some(round)).peekable();
+        if failed.peek().is_none() {
+            self.lapse = None;
+        } else if witnesses.word_since(noticed_at, asker).is_some() {
+            failed.for_each(|seat| *seat = draw(&witnesses.panel.set, rng).unwrap_or(*seat));
+            lookouts.set_panel(witnesses.panel.of_seats(seats));
+            (lookouts.wanted, self.lapse) = (now, None);
+        }
+    }
+}
+
+/// A member, by weight.
+fn draw(set: &WitnessSet, rng: &mut SmallRng) -> Option<PublicKey> {
+    let seat = rng.random_range(0..set.total());
+    set.keys().find(|key| set.weight(|other| other <= key) > seat)
 }

@@ -100,18 +100,19 @@ impl Polls {
     ) {
         self.basis = basis(config, office, height);
         let panel = Panel::of(config, around, office, height);
-        let lot = Panel::lot(config, &panel, height, self.offset);
+        let lot = Panel::lot(config, &panel, height);
         let was_backed = self.is_lot_backed(now, self.resumed_at);
         self.seat(now, panel);
+        let witnesses = &self.witnesses.panel;
         self.lot = match (self.lot.take(), lot) {
-            (Some(mut old), Some(panels)) if old.is_of_epoch(&panels.1) => {
-                old.set_panels(panels);
+            (Some(mut old), Some(members)) if old.is_of_epoch(witnesses) => {
+                old.set_panels(members, witnesses);
                 Some(old)
             }
-            (old, panels) => {
+            (old, members) => {
                 let old = old.filter(|_| was_backed);
                 self.retire(now, old.map(|lot| lot.members));
-                panels.map(|panels| Lot::new(now, panels))
+                members.map(|members| Lot::new(now, members, &self.witnesses.panel, self.offset))
             }
         };
     }
@@ -296,6 +297,9 @@ impl Polls {
         let is_due = |read: &Read| now - read.wanted >= POLL_EVERY + LEEWAY;
         if let Some(lot) = self.lot.as_mut().filter(|lot| is_due(&lot.members)) {
             lot.want(now - LEEWAY);
+        }
+        if let Some(lot) = &mut self.lot {
+            lot.review_lookouts(now, &self.asker, &self.witnesses);
         }
         if is_due(&self.witnesses) && !self.goes_by_its_lot(now) {
             (self.witnesses.wanted, self.turn) = (now - LEEWAY, OWN_TURN);

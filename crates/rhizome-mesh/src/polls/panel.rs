@@ -2,8 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use rand::rngs::SmallRng;
-use rand::{RngExt, SeedableRng};
 use rhizome_link::PeerId;
 use rhizome_multicast::config::Config;
 use rhizome_multicast::neighbourhood::Neighbourhood;
@@ -13,8 +11,6 @@ use rhizome_wire::wire::{Digest, Phase, Post};
 
 /// Of a list of so many, more store each block than a majority needs to meet.
 const SPARES_ONE: usize = 4;
-/// A lot's lookouts have so many seats. All are among the last third to leave office at one node in 2,200.
-const LOOKOUTS: usize = 7;
 
 /// What a node knows of the witnesses.
 #[derive(Clone, Copy)]
@@ -91,29 +87,23 @@ impl Panel {
 
     /// The secret lot that a node polls between its reads of the witnesses, if those are drawn and it is none of them.
     /// The lot goes by the roster's stakes, so it stands only for the witnesses that the roster wishes for.
-    /// The second panel has its [lookouts](super::lot), which `seed` draws by weight.
-    pub fn lot(
-        config: &Config,
-        witnesses: &Panel,
-        height: Height,
-        seed: u64,
-    ) -> Option<(Panel, Panel)> {
+    pub fn lot(config: &Config, witnesses: &Panel, height: Height) -> Option<Panel> {
         if witnesses.is_second_hand() || witnesses.set.contains(&witnesses.me) {
             return None;
         }
         let lot = config.roster.secret_lot(&config.identity, height.0)?;
-        if config.roster.wish(height.0) != witnesses.set {
-            return None;
+        (config.roster.wish(height.0) == witnesses.set).then(|| Panel::new(Kind::Lot, lot, config))
+    }
+
+    /// Some of the other members, each with one vote for each time that it is named.
+    pub fn of_seats(&self, seats: &[PublicKey]) -> Panel {
+        let members = self.members.iter().filter(|(_, key)| seats.contains(key)).copied().collect();
+        Panel {
+            set: seats.iter().map(|&key| (key, 1)).collect(),
+            members,
+            has_vote: false,
+            ..*self
         }
-        let (set, mut rng) = (&witnesses.set, SmallRng::seed_from_u64(seed));
-        let lookouts = (0..LOOKOUTS).filter_map(|_| {
-            let seat = rng.random_range(0..set.total());
-            Some((set.keys().find(|key| set.weight(|other| other <= key) > seat)?, 1))
-        });
-        Some((
-            Panel::new(Kind::Lot, lot, config),
-            Panel::new(witnesses.kind, lookouts.collect(), config),
-        ))
     }
 
     /// The pins that are linked and nearest to the public members.

@@ -184,10 +184,15 @@ impl Read {
         self.is_enough(asker, &self.those(|voter| &voter.latest, |vote| vote.asked_at >= since))
     }
 
-    /// The earliest poll to which a member's latest answer was no vote.
-    pub fn abstained_at(&self) -> Option<Time> {
-        let latest = self.voters.values().filter_map(|voter| voter.latest.as_ref());
-        latest.filter(|answer| !answer.is_vote).map(|answer| answer.asked_at).min()
+    /// Whether some member's latest answer was no vote.
+    pub fn has_abstainer(&self) -> bool {
+        self.voters.values().filter_map(|voter| voter.latest.as_ref()).any(|answer| !answer.is_vote)
+    }
+
+    /// When a member was last asked and gave its vote, unless it has abstained since.
+    pub fn voted_at(&self, member: &PublicKey) -> Option<Time> {
+        let latest = self.voters.get(member)?.latest.as_ref()?;
+        latest.is_vote.then_some(latest.asked_at)
     }
 
     /// Whether these voters are enough for this node.

@@ -19,9 +19,7 @@ fn with_drawn_seats() -> (Net, Vec<usize>, Vec<usize>) {
     (net, seated, plain)
 }
 
-/// Open: see `journal/bugs/cut-around-the-seats.md`.
 #[test]
-#[should_panic(expected = "some are ready without the block")]
 fn a_cut_around_a_quorum_of_the_seats_leaves_nobody_outside_ready() {
     let (mut net, seated, plain) = with_drawn_seats();
     let inside = [&[0], &seated[..43], &net.neighbours(0)[..3]].concat();
@@ -35,9 +33,7 @@ fn a_cut_around_a_quorum_of_the_seats_leaves_nobody_outside_ready() {
     assert_eq!(ready, 0, "of {} nodes, some are ready without the block", outside.len());
 }
 
-/// Open: see `journal/bugs/cut-around-the-seats.md`.
 #[test]
-#[should_panic(expected = "one liar has made")]
 fn a_witness_that_abstains_from_old_polls_makes_no_node_unready() {
     let (mut net, seated, plain) = with_drawn_seats();
     net.nodes.iter_mut().for_each(|node| node.delay_ms = 50);
