@@ -29,6 +29,9 @@ const WITHHELD_MS: f32 = 250.0;
 /// add up to a withholder's replacement, and the withholder would move on to a node that has yet to
 /// learn about it.
 const ROUND: Duration = Duration::from_millis(1400);
+/// The most peers that are replaced in a [`ROUND`] for their conduct in blocks. If more seem to deserve it,
+/// the fault may be this node's own, and it needs the rest while the new links settle.
+const MOST_REPLACED: usize = 2;
 /// A peer may send one useless frame in each such interval, and one more for each useful frame.
 const USELESS_INTERVAL: Duration = Duration::from_millis(5);
 /// How far ahead of that rate a peer may get before it is replaced. This comes to 8,000 frames: a
@@ -116,6 +119,8 @@ pub struct Scores {
     by_peer: BTreeMap<PeerId, Score>,
     /// The keys that are cut off, including those that are not in the roster just now.
     cut_off_keys: BTreeSet<PublicKey>,
+    /// Until when each of the last replacements counts towards [`MOST_REPLACED`].
+    replacing_until: [Time; MOST_REPLACED],
     trace: Recorder,
 }
 
@@ -203,11 +208,19 @@ impl Scores {
                 Decision::new(penalty.into(), score.penalty.into(), observation.reason(), &[]);
             self.trace.decide(now, Quantity::Penalty, Some(peer), decision);
         }
-        let is_useless = score.penalty >= USELESS_MS;
-        if is_useless {
-            score.penalty = USELESS_MS / 2.0;
+        if score.penalty < USELESS_MS {
+            return false;
         }
-        is_useless
+        if !matches!(observation, Observation::Malformed | Observation::Useless) {
+            let Some(until) = self.replacing_until.iter_mut().find(|until| **until <= now) else {
+                // The peer goes at its next offence.
+                score.penalty = USELESS_MS.next_down();
+                return false;
+            };
+            *until = now + ROUND;
+        }
+        score.penalty = USELESS_MS / 2.0;
+        true
     }
 
     /// The peers that a roster knows whose keys are cut off.
@@ -253,6 +266,16 @@ mod tests {
         assert_eq!(fate(Observation::Withheld(1.0)), (Some(1), Some(3)));
         assert_eq!(fate(Observation::Greedy), (Some(1), Some(3)));
         assert_eq!(fate(Observation::Deaf), (Some(1), Some(2)));
+    }
+
+    #[test]
+    fn peers_that_offend_together_are_replaced_two_at_a_time() {
+        let (mut scores, mut linked) = (Scores::default(), Vec::from_iter((0..5).map(peer)));
+        let left = [1, 2, 3, 4, 5].map(|block| {
+            linked.retain(|&id| !scores.observe(at(2000 * block), id, Observation::Withheld(1.0)));
+            linked.len()
+        });
+        assert_eq!(left, [5, 5, 3, 1, 0]);
     }
 
     #[test]

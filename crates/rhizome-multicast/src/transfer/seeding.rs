@@ -10,6 +10,9 @@
 //! mesh. A few lying neighbours cannot change the outcome of that test. Many could, by reporting
 //! every generation as complete, so a neighbour that claims a generation before it was sent is no
 //! witness for that generation.
+//!
+//! When all are slow, nobody is to blame. So every limit follows the first hops that are seen to pass
+//! generations on. Those that pass nothing on move no limit, however many they are. See `journal/blame.md`.
 
 use std::collections::BTreeSet;
 
@@ -29,6 +32,11 @@ use crate::time::in_ms;
 const WITNESS_SHARE: usize = 3;
 /// What relays may add to the links' delays before a second neighbour has a generation, in milliseconds.
 const RELAYING_MS: f32 = 80.0;
+/// Where it is longer, they may add this many times the [usual wait](Seeding::usual_wait_ms). A first hop
+/// that has passed on any of the block may add twice that.
+const USUAL_WAITS: f32 = 2.0;
+/// A neighbour that lacks only one in this many generations may have peers that have restored the block.
+const LAST_PART: usize = 8;
 /// Parity is not released until seeding is within this many generations of its end. By then a first
 /// hop that was only slow has caught up, and a release cannot be taken back.
 const RELEASE_LEAD: usize = 48;
@@ -40,9 +48,10 @@ const DEEP_FROM: usize = 100;
 const HALF_RELIABLE_MS: f32 = 60.0;
 /// A first hop is scored only if it was sent at least this many generations.
 const FEWEST_JUDGED: usize = 3;
-/// A first hop's generations may take this many milliseconds longer to spread than the best first
-/// hop's, before it is taken to withhold them.
-const GRACE_MS: f32 = 130.0;
+/// A first hop's generations may take a third longer to spread than is usual, or this many milliseconds.
+const GRACE_MS: f32 = 65.0;
+/// A first hop that is seen to pass on this share of its generations can be late, but does not withhold.
+const RELAYING_SHARE: f32 = 0.25;
 
 /// The offset in the producer's queue, in milliseconds behind first copies to first hops, of a
 /// generation that nobody has been sent and that another neighbour requests.
@@ -61,8 +70,11 @@ struct FirstCopy {
     /// The neighbour that the copy was sent to, or `None` once that neighbour has left.
     to: Option<Slot>,
     at: Time,
-    /// Some neighbour has the generation without having been sent it from here.
-    escaped: bool,
+    /// When some neighbour first had the generation without having been sent it from here.
+    escaped_at: Option<Time>,
+    /// That neighbour can only have had it by way of the first hop: there was no second copy, and the
+    /// block was too far from its end to be restored from parity.
+    is_passed_on: bool,
     /// A second copy has been sent.
     is_repeated: bool,
     /// When one in [`WITNESS_SHARE`] of the neighbours had the generation in that way.
@@ -75,7 +87,10 @@ impl FirstCopy {
     /// trip at every hop. In borrowed trees a second copy shows nothing, because the producer has
     /// subscribers of its own.
     fn is_written_off<B: Backend>(&self, view: &View<'_, B>) -> bool {
-        self.is_repeated && !self.escaped && view.members >= DEEP_FROM && !view.block.is_borrowing()
+        self.is_repeated
+            && self.escaped_at.is_none()
+            && view.members >= DEEP_FROM
+            && !view.block.is_borrowing()
     }
 }
 
@@ -140,7 +155,8 @@ impl Seeding {
                 *first = Some(FirstCopy {
                     to: Some(slot),
                     at: now,
-                    escaped: false,
+                    escaped_at: None,
+                    is_passed_on: false,
                     is_repeated: false,
                     spread_at: None,
                 });
@@ -169,9 +185,16 @@ impl Seeding {
             .map(|(slot, _)| slot)
             .filter(|&slot| !sent_to.contains(slot) && !early.contains(slot));
         let answered = others.clone().filter(|&slot| view.peers.has_answered(slot)).count();
-        let witnesses = others.filter(|&slot| view.peers.is_complete(slot, generation)).count();
-        copy.escaped |= witnesses > 0 && !copy.is_written_off(view);
-        if witnesses * WITNESS_SHARE >= answered {
+        let holders = others.filter(|&slot| view.peers.is_complete(slot, generation));
+        if let Some(holder) = holders.clone().next()
+            && copy.escaped_at.is_none()
+            && !copy.is_written_off(view)
+        {
+            copy.escaped_at = Some(view.now);
+            copy.is_passed_on =
+                !copy.is_repeated && view.peers.lacking(holder) * LAST_PART > self.sources;
+        }
+        if holders.count() * WITNESS_SHARE >= answered {
             copy.spread_at.get_or_insert(view.now);
         }
     }
@@ -179,14 +202,18 @@ impl Seeding {
     /// Finds the first hops that are silent or whose generations mostly go nowhere, and releases parity for their stripes.
     /// Returns whether there is more to send.
     pub fn review<B: Backend>(&mut self, view: &View<'_, B>) -> bool {
-        let usual_rtt_ms = usual_rtt_ms(view);
+        let (usual_rtt_ms, usual_wait_ms) = (usual_rtt_ms(view), self.usual_wait_ms(view));
         for (slot, neighbour) in view.neighbours.iter() {
-            let limit = usual_rtt_ms + RELAYING_MS + in_ms(neighbour.link.rtt + view.slowdown());
+            let relays = self.passed_on_share(view, slot) > 0.0;
+            let times = if relays { 2.0 * USUAL_WAITS } else { USUAL_WAITS };
+            let relaying_ms = RELAYING_MS.max(times * usual_wait_ms);
+            let limit = usual_rtt_ms + relaying_ms + in_ms(neighbour.link.rtt + view.slowdown());
             let verdict = |copy: &FirstCopy| {
-                if copy.escaped {
+                if copy.escaped_at.is_some() {
                     -1
                 } else {
-                    i32::from(copy.is_written_off(view) || in_ms(view.now - copy.at) > limit)
+                    let is_lost = !relays && copy.is_written_off(view);
+                    i32::from(is_lost || in_ms(view.now - copy.at) > limit)
                 }
             };
             let stuck: i32 = self.first_copies_to(view, slot).map(verdict).sum();
@@ -205,7 +232,7 @@ impl Seeding {
         let sound: Vec<_> = first_hops.filter(is_sound).collect();
         let orphaned = (0..self.sources).filter(|&generation| {
             is_orphaned(view, generation)
-                && self.first_copies[generation].is_none_or(|copy| !copy.escaped)
+                && self.first_copies[generation].is_none_or(|copy| copy.escaped_at.is_none())
         });
         let stand_in =
             |generation: usize| Some(sound[(generation % STRIPES).checked_rem(sound.len())?]);
@@ -240,17 +267,25 @@ impl Seeding {
     }
 
     /// Scores each neighbour as a first hop, by how much longer its generations took to spread than
-    /// the best first hop's.
+    /// those of the median first hop that passed any on.
     pub fn conduct<B: Backend>(&self, view: &View<'_, B>) -> Slots<Observation> {
         let took = view.neighbours.iter().filter_map(|(slot, neighbour)| {
             Some((slot, self.mean_spread_ms(view, slot)? - in_ms(neighbour.one_way())))
         });
         let took: Slots<f32> = took.collect();
-        // When the whole mesh is slow, no first hop counts as failing.
+        let relaying = took.iter().filter(|&(slot, _)| self.passed_on_share(view, slot) > 0.0);
         let best = took.values().copied().fold(f32::MAX, f32::min);
-        let usual = best.max(usual_rtt_ms(view));
-        let conduct = |slot| match took.get(slot).map(|ms| ms - usual - GRACE_MS) {
-            Some(excess) if excess > 0.0 => Observation::Withheld(excess / GRACE_MS),
+        let usual = median(relaying.map(|(_, &ms)| ms)).unwrap_or(best).max(usual_rtt_ms(view));
+        let grace = GRACE_MS.max(usual / 3.0);
+        let certainty = |ms: &f32| ((ms - usual - grace) / (2.0 * grace)).min(1.0);
+        let conduct = |slot| match took.get(slot).map(certainty) {
+            Some(certainty) if certainty > 0.0 => {
+                if self.passed_on_share(view, slot) < RELAYING_SHARE {
+                    Observation::Withheld(certainty)
+                } else {
+                    Observation::Late(certainty)
+                }
+            }
             Some(_) => Observation::Served,
             None => Observation::Untried,
         };
@@ -270,7 +305,7 @@ impl Seeding {
             let first_hop = view.first_hop(generation);
             match self.first_copies[generation] {
                 Some(copy) if copy.is_written_off(view) => !copy.to.is_none_or(is_failing),
-                Some(copy) if copy.escaped || copy.spread_at.is_some() => true,
+                Some(copy) if copy.escaped_at.or(copy.spread_at).is_some() => true,
                 Some(copy) if copy.to != first_hop => false,
                 _ => !first_hop.is_none_or(is_failing),
             }
@@ -308,13 +343,37 @@ impl Seeding {
         copies.filter(move |copy| copy.to == Some(slot))
     }
 
+    /// The share of a first hop's generations that it was seen to pass on.
+    fn passed_on_share<B: Backend>(&self, view: &View<'_, B>, slot: Slot) -> f32 {
+        let passed_on = self.first_copies_to(view, slot).map(|copy| copy.is_passed_on);
+        mean(passed_on.map(f32::from)).unwrap_or(0.0)
+    }
+
+    /// How long generations have waited so far to be passed on, beyond the link's round trip, at the
+    /// median of the first hops that have passed any on.
+    fn usual_wait_ms<B: Backend>(&self, view: &View<'_, B>) -> f32 {
+        let waited = |copy: &FirstCopy| {
+            in_ms(copy.escaped_at.or(copy.spread_at).unwrap_or(view.now) - copy.at)
+        };
+        let relaying =
+            view.neighbours.iter().filter(|&(slot, _)| self.passed_on_share(view, slot) > 0.0);
+        let waits = relaying.filter_map(|(slot, neighbour)| {
+            Some(mean(self.first_copies_to(view, slot).map(waited))? - in_ms(neighbour.link.rtt))
+        });
+        median(waits).unwrap_or(0.0)
+    }
+
     /// How long a first hop's generations took to spread, if it had enough to be judged on.
     fn mean_spread_ms<B: Backend>(&self, view: &View<'_, B>, slot: Slot) -> Option<f32> {
         let took = |copy: &FirstCopy| in_ms(copy.spread_at.unwrap_or(view.now) - copy.at);
         let count = self.first_copies_to(view, slot).count();
-        let sum: f32 = self.first_copies_to(view, slot).map(took).sum();
-        (count >= FEWEST_JUDGED).then(|| sum / count as f32)
+        mean(self.first_copies_to(view, slot).map(took)).filter(|_| count >= FEWEST_JUDGED)
     }
+}
+
+fn mean(values: impl Iterator<Item = f32>) -> Option<f32> {
+    let (count, sum) = values.fold((0, 0.0), |(count, sum), value| (count + 1, sum + value));
+    (count > 0).then(|| sum / count as f32)
 }
 
 /// Whether a generation's first hop has fallen silent.
@@ -380,6 +439,42 @@ mod tests {
         assert!(is_failing(true, 1000, PRODUCER));
         assert!(!is_failing(false, 1000, PRODUCER) && !is_failing(true, 12, PRODUCER));
         assert!(!is_failing(true, 1000, ME), "the trees are borrowed");
+    }
+
+    /// The verdicts on four first hops, whose generations reach a fifth neighbour after these times.
+    /// Those of the first `repeated` have had second copies by then.
+    fn verdicts(took_ms: [u64; 4], repeated: usize) -> [Observation; 4] {
+        let around = neighbourhood(PRODUCER, &[0; 6]);
+        let id = BlockId { height: Height(1), attempt: 1 };
+        let block = Assembly::<Ristretto>::new(at(0), id, header(1, 1 << 20), PRODUCER);
+        let mut peers = Availability::new(block.geometry());
+        let mut seeding = Seeding::new(block.geometry(), 0, true);
+        for generation in 0..4 * FEWEST_JUDGED {
+            let first_hop = generation % 4;
+            peers.join(first_hop);
+            for slot in [first_hop].into_iter().chain((first_hop < repeated).then_some(5)) {
+                seeding.record_sent(at(0), slot, generation);
+                peers.record_sent(slot, generation);
+            }
+            peers.record_report(4, generation, RankReport::new(32, true, false));
+            let view = View::new(at(took_ms[first_hop]), &block, &peers, &around);
+            seeding.handle_complete(&view, generation);
+        }
+        let conduct = seeding.conduct(&View::new(at(1250), &block, &peers, &around));
+        std::array::from_fn(|slot| *conduct.get(slot).unwrap())
+    }
+
+    #[test]
+    fn first_hops_that_are_slow_together_have_served_and_one_that_lags_them_is_only_late() {
+        assert_eq!(verdicts([600, 550, 500, 100], 0), [Observation::Served; 4]);
+        assert_eq!(verdicts([600, 550, 500, 100], 1), [Observation::Served; 4]);
+        assert_eq!(verdicts([600, 100, 100, 100], 0)[0], Observation::Late(1.0));
+    }
+
+    #[test]
+    fn first_hops_that_pass_nothing_on_do_not_excuse_each_other() {
+        let (withheld, served) = (Observation::Withheld(1.0), Observation::Served);
+        assert_eq!(verdicts([600, 550, 500, 100], 3), [withheld, withheld, withheld, served]);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use rhizome_wire::wire::piece_wire_bytes;
 use super::request::{Pending, SenderRecord};
 use crate::backend::Backend;
 use crate::slot::{PerSlot, Slot};
-use crate::time::in_ms;
+use crate::time::{in_ms, ms};
 use crate::transfer::view::View;
 
 /// How many generations may be pulled at once from a peer that has yet to complete one.
@@ -66,6 +66,7 @@ fn source<B: Backend>(
         || !(neighbour.is_source() || view.peers.has_offered(slot))
         || sender.pulls >= most_pulls
         || view.is_out(slot)
+        || (is_producer && pending.request.is_none() && is_on_its_way(view, generation))
         || pending.is_requested_from(slot)
     {
         return None;
@@ -94,6 +95,14 @@ fn source<B: Backend>(
         + view.scores.penalty(neighbour.id)
         + handicaps_ms.iter().filter(|(applies, _)| *applies).map(|(_, ms)| ms).sum::<f32>();
     Some(Source { slot, wait_ms, is_complete })
+}
+
+/// Whether the trees should yet bring a generation to some other peer. The producer has each one first, so
+/// a neighbour that has lost a parent would otherwise take the whole stripe from it.
+fn is_on_its_way<B: Backend>(view: &View<'_, B>, generation: usize) -> bool {
+    let everywhere = view.at_root(generation) + ms(view.tree_delay_ms()) + view.slowdown();
+    let has_trees = view.forest.is_some() && view.peers.peers().len() > 1;
+    has_trees && view.is_before_deadline() && view.age() < Some(everywhere)
 }
 
 /// Whether at least as many peers are fetching the block as hold it.
