@@ -736,6 +736,9 @@ impl<B: Backend> Transfer<B> {
             let Some(neighbour) = around.neighbours.get(slot) else { continue };
             let (view, block) = (self.view(now, around), &self.assembly);
             let mut reports = feedback::ranks(block);
+            if let Some(seeding) = &self.seeding {
+                seeding.understate(&view, slot, &mut reports);
+            }
             let first = if block.lacking() > 0 { 0 } else { block.sources() };
             for (generation, report) in reports.iter_mut().enumerate().skip(first) {
                 if !report.is_complete(GENERATION_PIECES)

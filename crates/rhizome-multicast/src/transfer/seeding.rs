@@ -19,13 +19,13 @@ use std::collections::BTreeSet;
 use rhizome_codec::Geometry;
 use rhizome_link::Time;
 use rhizome_trace::Stage;
-use rhizome_wire::wire::STRIPES;
+use rhizome_wire::wire::{RankReport, STRIPES};
 
-use super::view::View;
+use super::view::{TAIL, View};
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::score::Observation;
-use crate::slot::{Slot, SlotSet, Slots, median};
+use crate::slot::{PerSlot, Slot, SlotSet, Slots, median};
 use crate::time::in_ms;
 
 /// A generation has spread once one in this many of the producer's neighbours has it from others.
@@ -105,6 +105,9 @@ pub(super) struct Seeding {
     released: usize,
     /// The first hops whose generations mostly do not spread.
     failing: SlotSet,
+    /// How long a generation may take to get beyond each first hop. It is 0 for one that is failing or
+    /// has passed nothing on.
+    trusted_ms: PerSlot<f32>,
     /// For each generation, the neighbours that said that they had it before it was sent.
     claimed_early: Vec<SlotSet>,
     /// The source generations that no neighbour has yet reported as complete.
@@ -123,6 +126,7 @@ impl Seeding {
             enough,
             released: enough,
             failing: SlotSet::default(),
+            trusted_ms: PerSlot::default(),
             claimed_early: vec![SlotSet::default(); geometry.generations()],
             unreceived: (0..geometry.sources()).collect(),
             is_first,
@@ -220,8 +224,35 @@ impl Seeding {
             // Only another neighbour can show that a generation has got on.
             let is_stuck = stuck >= 2 && view.neighbours.len() > 1;
             self.failing.set(slot, is_stuck || view.is_out(slot));
+            self.trusted_ms[slot] =
+                if relays && !self.failing.contains(slot) { limit } else { 0.0 };
         }
         view.forest.is_some() && self.release_parity(view)
+    }
+
+    /// Lowers to 1 the rank that a neighbour is told of each generation that a sound first hop is
+    /// spreading, so that the neighbour asks for no second copy. Only the producer can tell such a
+    /// generation from one that is stuck. Rank 1 still shows when the generation left.
+    pub fn understate<B: Backend>(
+        &self,
+        view: &View<'_, B>,
+        slot: Slot,
+        reports: &mut [RankReport],
+    ) {
+        if !view.is_before_deadline() || view.peers.lacking(slot) <= TAIL {
+            return;
+        }
+        for (generation, report) in reports.iter_mut().enumerate() {
+            let copy = self.first_copies[generation];
+            let moved_at = copy.map_or(view.now, |copy| copy.escaped_at.unwrap_or(copy.at));
+            if let Some(first_hop) = view.first_hop(generation)
+                && first_hop != slot
+                && in_ms(view.now - moved_at) < self.trusted_ms[first_hop]
+                && !view.peers.requested_by(generation).contains(slot)
+            {
+                *report = RankReport::new(report.rank().min(1), report.has_manifest(), false);
+            }
+        }
     }
 
     /// The source generations that a silent first hop has not passed on, each with a stand-in.

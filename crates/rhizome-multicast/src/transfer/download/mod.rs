@@ -482,9 +482,13 @@ impl Download {
         generation: usize,
         slot: Slot,
     ) {
+        let is_producer = view.neighbours.slot_of(view.block.producer()) == Some(slot);
         for later in (generation..self.generations.len()).step_by(STRIPES).skip(1) {
             let request = self.generations[later].request;
-            if !view.block.generation(later).is_half_full()
+            // By rank 1 the producer says that the generation is spreading from its first hop.
+            let is_spreading = is_producer && view.peers.report(slot, later).rank() == 1;
+            if !is_spreading
+                && !view.block.generation(later).is_half_full()
                 && request.is_none_or(|old| !old.kind.is_pull() && old.sender != slot)
             {
                 self.request(view, later, slot, Kind::BackupParent);
