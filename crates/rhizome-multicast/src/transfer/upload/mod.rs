@@ -595,7 +595,10 @@ fn redundancy<B: Backend>(
     // Wander lengthens every repair, but `lean` has no bytes to spare for that.
     let repair_ms =
         in_ms((neighbour.link.rtt.saturating_sub(view.wander)).max(neighbour.link.min_rtt));
-    Redundancy { loss, repair_price: redundancy::repair_price(repair_ms, slack_ms, piece_ms) }
+    let price = redundancy::repair_price(repair_ms, slack_ms, piece_ms);
+    // The whole mesh waits for a repair at the producer, however busy that is.
+    let starved_ms = if view.block.is_own() { 0.0 } else { in_ms(view.block.starved_for()) };
+    Redundancy { loss, repair_price: redundancy::price_when_starved(price, starved_ms) }
 }
 
 #[cfg(test)]

@@ -14,6 +14,10 @@
 
 /// What a repair costs in pieces even if nobody waits for it: feedback, and a batch to verify.
 const REPAIR_PIECES: f32 = 5.0;
+/// A relay that has waited this long for a core during a block counts each piece twice.
+const STARVED_MS: f32 = 30.0;
+/// What a repair costs in pieces if only CPU counts.
+const LEAST_PRICE: f32 = 3.0;
 /// A delay does little harm if there is time for this many rounds of repair.
 const REPAIR_ROUNDS: f32 = 3.0;
 /// Even with time to spare, this share of a repair's delay is counted, because the time that is
@@ -55,6 +59,12 @@ pub(super) struct Receiver {
 pub(super) fn repair_price(repair_ms: f32, slack_ms: f32, piece_ms: f32) -> f32 {
     let urgency = (1.0 - slack_ms / (repair_ms * REPAIR_ROUNDS).max(1.0)).clamp(LEAST_URGENCY, 1.0);
     REPAIR_PIECES + urgency * repair_ms / piece_ms
+}
+
+/// The price of a repair at a relay that has waited `starved_ms` for a core. There every piece delays all
+/// the others, so a repair is worth fewer of them. See `journal/blame.md`.
+pub(super) fn price_when_starved(price: f32, starved_ms: f32) -> f32 {
+    (price / (1.0 + starved_ms / STARVED_MS)).max(LEAST_PRICE)
 }
 
 impl Redundancy {
@@ -155,6 +165,15 @@ mod tests {
     fn a_clean_link_gets_no_redundancy_unless_a_repair_is_dear() {
         assert_eq!(Redundancy::unhurried(0.0).pieces(32, receiver(0, 0, 0)), 32);
         assert_eq!(Redundancy { loss: 0.0, repair_price: 5000.0 }.manifest_copies(), 1);
+    }
+
+    #[test]
+    fn a_relay_that_waits_for_a_core_adds_less_redundancy() {
+        let cover =
+            |ms| Redundancy { repair_price: price_when_starved(30.0, ms), ..LOSSY }.cover(32);
+        assert_eq!(price_when_starved(30.0, 0.0), 30.0);
+        assert!(cover(0.0) > cover(100.0) && cover(100.0) > cover(500.0));
+        assert!(cover(500.0) == cover(5000.0) && cover(5000.0) > 40);
     }
 
     #[test]
