@@ -33,7 +33,7 @@ const WITNESS_SHARE: usize = 3;
 /// What relays may add to the links' delays before a second neighbour has a generation, in milliseconds.
 const RELAYING_MS: f32 = 80.0;
 /// Where it is longer, they may add this many times the [usual wait](Seeding::usual_wait_ms). A first hop
-/// that has passed on any of the block may add twice that.
+/// that is seen to relay the block may add twice that.
 const USUAL_WAITS: f32 = 2.0;
 /// A neighbour that lacks only one in this many generations may have peers that have restored the block.
 const LAST_PART: usize = 8;
@@ -50,8 +50,8 @@ const HALF_RELIABLE_MS: f32 = 60.0;
 const FEWEST_JUDGED: usize = 3;
 /// A first hop's generations may take a third longer to spread than is usual, or this many milliseconds.
 const GRACE_MS: f32 = 65.0;
-/// A first hop that is seen to pass on this share of its generations can be late, but does not withhold.
-const RELAYING_SHARE: f32 = 0.25;
+/// A first hop that is seen to pass on this share of what the best one does can be late, but does not withhold.
+const RELAYING_SHARE: f32 = 0.75;
 
 /// The offset in the producer's queue, in milliseconds behind first copies to first hops, of a
 /// generation that nobody has been sent and that another neighbour requests.
@@ -106,7 +106,7 @@ pub(super) struct Seeding {
     /// The first hops whose generations mostly do not spread.
     failing: SlotSet,
     /// How long a generation may take to get beyond each first hop. It is 0 for one that is failing or
-    /// has passed nothing on.
+    /// is not seen to relay.
     trusted_ms: PerSlot<f32>,
     /// For each generation, the neighbours that said that they had it before it was sent.
     claimed_early: Vec<SlotSet>,
@@ -208,10 +208,11 @@ impl Seeding {
     pub fn review<B: Backend>(&mut self, view: &View<'_, B>) -> bool {
         let (usual_rtt_ms, usual_wait_ms) = (usual_rtt_ms(view), self.usual_wait_ms(view));
         for (slot, neighbour) in view.neighbours.iter() {
-            let relays = self.passed_on_share(view, slot) > 0.0;
+            let links_ms = usual_rtt_ms + in_ms(neighbour.link.rtt + view.slowdown());
+            let relays = self.passed_on_share(view, slot) > 0.0
+                && self.skipped(view, slot, links_ms + RELAYING_MS) < 2;
             let times = if relays { 2.0 * USUAL_WAITS } else { USUAL_WAITS };
-            let relaying_ms = RELAYING_MS.max(times * usual_wait_ms);
-            let limit = usual_rtt_ms + relaying_ms + in_ms(neighbour.link.rtt + view.slowdown());
+            let limit = links_ms + RELAYING_MS.max(times * usual_wait_ms);
             let verdict = |copy: &FirstCopy| {
                 if copy.escaped_at.is_some() {
                     -1
@@ -247,6 +248,7 @@ impl Seeding {
             let moved_at = copy.map_or(view.now, |copy| copy.escaped_at.unwrap_or(copy.at));
             if let Some(first_hop) = view.first_hop(generation)
                 && first_hop != slot
+                && copy.is_none_or(|copy| !copy.is_repeated)
                 && in_ms(view.now - moved_at) < self.trusted_ms[first_hop]
                 && !view.peers.requested_by(generation).contains(slot)
             {
@@ -298,25 +300,30 @@ impl Seeding {
     }
 
     /// Scores each neighbour as a first hop, by how much longer its generations took to spread than
-    /// those of the median first hop that passed any on.
+    /// those of the median first hop that relays.
     pub fn conduct<B: Backend>(&self, view: &View<'_, B>) -> Slots<Observation> {
         let took = view.neighbours.iter().filter_map(|(slot, neighbour)| {
             Some((slot, self.mean_spread_ms(view, slot)? - in_ms(neighbour.one_way())))
         });
         let took: Slots<f32> = took.collect();
-        let relaying = took.iter().filter(|&(slot, _)| self.passed_on_share(view, slot) > 0.0);
-        let best = took.values().copied().fold(f32::MAX, f32::min);
-        let usual = median(relaying.map(|(_, &ms)| ms)).unwrap_or(best).max(usual_rtt_ms(view));
+        let most =
+            took.iter().map(|(slot, _)| self.passed_on_share(view, slot)).fold(0.0, f32::max);
+        // From 0 at the relaying share to 1 at twice as far below the best.
+        let debt = |slot| {
+            (most * RELAYING_SHARE - self.passed_on_share(view, slot)) / (1.0 - RELAYING_SHARE)
+        };
+        let relaying = took.iter().filter(|&(slot, _)| debt(slot) <= 0.0);
+        let usual = median(relaying.map(|(_, &ms)| ms)).unwrap_or(0.0).max(usual_rtt_ms(view));
         let grace = GRACE_MS.max(usual / 3.0);
-        let certainty = |ms: &f32| ((ms - usual - grace) / (2.0 * grace)).min(1.0);
-        let conduct = |slot| match took.get(slot).map(certainty) {
-            Some(certainty) if certainty > 0.0 => {
-                if self.passed_on_share(view, slot) < RELAYING_SHARE {
-                    Observation::Withheld(certainty)
-                } else {
-                    Observation::Late(certainty)
-                }
+        let lateness = |ms: &f32| ((ms - usual - grace) / (2.0 * grace)).min(1.0);
+        let is_suspect =
+            |slot| view.neighbours.get(slot).is_some_and(|hop| view.scores.is_suspect(hop.id));
+        let conduct = |slot| match took.get(slot).map(lateness) {
+            Some(behind) if behind.min(debt(slot)) > 0.0 => {
+                Observation::Withheld(behind.min(debt(slot)))
             }
+            // A suspect that relays clears itself, however slowly it does so.
+            Some(behind) if behind > 0.0 && !is_suspect(slot) => Observation::Late(behind),
             Some(_) => Observation::Served,
             None => Observation::Untried,
         };
@@ -378,6 +385,19 @@ impl Seeding {
     fn passed_on_share<B: Backend>(&self, view: &View<'_, B>, slot: Slot) -> f32 {
         let passed_on = self.first_copies_to(view, slot).map(|copy| copy.is_passed_on);
         mean(passed_on.map(f32::from)).unwrap_or(0.0)
+    }
+
+    /// How many generations a first hop has not passed on within this time, although it has passed on a
+    /// later one of their stripe. A slow relay keeps the order, and one that withholds a part does not.
+    fn skipped<B: Backend>(&self, view: &View<'_, B>, slot: Slot, within_ms: f32) -> usize {
+        let of_stripe = |stripe| {
+            let copies = self.first_copies.iter().skip(stripe).step_by(STRIPES).rev().flatten();
+            let overtaken = copies.skip_while(|copy| !copy.is_passed_on);
+            overtaken
+                .filter(|copy| !copy.is_passed_on && in_ms(view.now - copy.at) > within_ms)
+                .count()
+        };
+        (0..STRIPES).filter(|&stripe| view.is_first_hop(slot, stripe)).map(of_stripe).sum()
     }
 
     /// How long generations have waited so far to be passed on, beyond the link's round trip, at the
