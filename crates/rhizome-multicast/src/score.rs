@@ -147,6 +147,11 @@ impl Scores {
         self.penalty(peer) >= SUSPECT_MS
     }
 
+    /// Whether a peer has over half the penalty at which it is replaced.
+    pub fn is_half_spent(&self, peer: PeerId) -> bool {
+        self.penalty(peer) > USELESS_MS / 2.0
+    }
+
     /// By how many milliseconds the last block showed that a peer understates its distance.
     pub fn lag(&self, peer: PeerId) -> u16 {
         self.by_peer.get(&peer).map_or(0, |score| score.lag)

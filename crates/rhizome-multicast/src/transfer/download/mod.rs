@@ -112,8 +112,19 @@ impl Download {
         self.senders[slot].requested > 0
     }
 
+    /// What a peer's score should learn from the block.
+    ///
+    /// A relay that is far behind its socket sends nothing, as a withholder does. So a node that was short
+    /// of CPU itself, and got the block all the same, keeps such a peer out of its trees but keeps the link.
     pub fn conduct<B: Backend>(&self, view: &View<'_, B>, slot: Slot) -> Observation {
-        self.senders[slot].conduct(view.peers.has_half(slot), view.block.lacking() == 0)
+        let block_came = view.block.lacking() == 0;
+        let is_crowded = block_came && view.block.starved_for() > SHORT / 2;
+        let is_avoided =
+            view.neighbours.get(slot).is_some_and(|peer| view.scores.is_half_spent(peer.id));
+        match self.senders[slot].conduct(view.peers.has_half(slot), block_came) {
+            Observation::Withheld(share) if is_crowded && is_avoided => Observation::Late(share),
+            conduct => conduct,
+        }
     }
 
     pub fn understatements(&self) -> Slots<u16> {
