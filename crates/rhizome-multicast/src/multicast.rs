@@ -26,7 +26,7 @@ use crate::tick::{self, Tick};
 use crate::time::{TIMER_SLACK, Timer};
 use crate::transfer::{Link, Transfer};
 use crate::transfers::Transfers;
-use crate::uplink::{Outgoing, Transmit, Uplink, Urgency};
+use crate::uplink::{Outgoing, Queued, Transmit, Uplink, Urgency};
 use crate::verify::Verifier;
 
 /// A longer stall is a pause of this node alone, through which the mesh has moved on.
@@ -47,6 +47,10 @@ pub struct Multicast<B: Backend> {
     /// For coding coefficients and for breaking ties. Nothing is lost if it can be predicted.
     pub rng: SmallRng,
     tick: Tick,
+    /// The burst that the last run was of.
+    served: Option<(Slot, Queued)>,
+    /// A run that was made to share a send, and did not fit. Its packet numbers are set, so it goes next.
+    sequel: Option<Outgoing>,
     /// When the next upkeep is due if the node has work, until it is known to have some.
     busy_upkeep: Option<Time>,
 }
@@ -90,6 +94,8 @@ impl<B: Backend> Multicast<B> {
             sampler: Sampler::default(),
             rng,
             tick: Tick::default(),
+            served: None,
+            sequel: None,
             busy_upkeep: None,
         })
     }
@@ -233,7 +239,7 @@ impl<B: Backend> Multicast<B> {
         }
         loop {
             let mut outgoing = self.poll_outgoing(now)?;
-            self.out.uplink.bundle(&mut outgoing);
+            self.bundle(now, &mut outgoing);
             if let Some(transmit) = self.seal(now, &outgoing, out) {
                 return Some(transmit);
             }
@@ -285,6 +291,9 @@ impl<B: Backend> Multicast<B> {
 
     /// The next frames, which must be sealed before any others are polled.
     pub fn poll_outgoing(&mut self, now: Time) -> Option<Outgoing> {
+        if self.sequel.is_some() {
+            return self.sequel.take();
+        }
         if !self.out.uplink.has_control() && !self.transfers.is_empty() {
             let backlog = self.backlog();
             self.transfers.iter_mut().for_each(|transfer| {
@@ -309,23 +318,59 @@ impl<B: Backend> Multicast<B> {
         self.out.uplink.hold(self.intake.overdue(now, &self.around));
         self.out.uplink.set_lead(self.lead(now));
         while let Some((slot, queued)) = self.out.uplink.poll_burst(now) {
-            let Some(peer) = self.around.neighbours.get(slot).map(|neighbour| neighbour.id) else {
-                continue;
-            };
-            let Some(transfer) = self.transfers.find_mut(queued.block) else { continue };
-            let next_number = self.overlay.next_number(peer);
-            let link =
-                Link { slot, next_number, uplink_bits_per_s: self.around.congestion.run_rate() };
-            if let Some(run) =
-                transfer.serve(now, link, queued, &self.around, &mut self.out, &mut self.rng)
-            {
-                let bytes = run.wire_bytes(self.overlay.stats(peer)?.path.address);
-                self.out.uplink.record_burst(now, slot, bytes);
-                self.tick.record_pieces(now, run.frames.len() / run.frame_len);
+            if let Some(run) = self.serve(now, slot, queued, 0) {
                 return Some(run);
             }
         }
         None
+    }
+
+    /// Makes a burst's next run, which follows `unsealed` datagrams on its link.
+    fn serve(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        queued: Queued,
+        unsealed: usize,
+    ) -> Option<Outgoing> {
+        let peer = self.around.neighbours.get(slot)?.id;
+        let next_number = self.overlay.next_number(peer) + unsealed as u64;
+        let link = Link { slot, next_number, uplink_bits_per_s: self.around.congestion.run_rate() };
+        let transfer = self.transfers.find_mut(queued.block)?;
+        let run = transfer.serve(now, link, queued, &self.around, &mut self.out, &mut self.rng)?;
+        let bytes = run.wire_bytes(self.overlay.way(peer)?.0.remote);
+        self.out.uplink.record_burst(now, slot, bytes);
+        self.tick.record_pieces(now, run.frames.len() / run.frame_len);
+        self.served = Some((slot, queued));
+        Some(run)
+    }
+
+    /// Adds to the frames that were polled last whatever may share their send.
+    pub fn bundle(&mut self, now: Time, outgoing: &mut Outgoing) {
+        self.out.uplink.bundle(outgoing);
+        while outgoing.class == Class::Bulk
+            && let Some(run) = self.poll_sequel(now, outgoing)
+        {
+            // The datagrams of one send must be of one size.
+            if run.frames[0] != outgoing.frames[0] || run.frame_len != outgoing.frame_len {
+                self.sequel = Some(run);
+                return;
+            }
+            outgoing.frames.extend_from_slice(&run.frames);
+        }
+    }
+
+    /// The next run for the same neighbour, if it is due now and of a generation of the same size.
+    fn poll_sequel(&mut self, now: Time, unsealed: &Outgoing) -> Option<Outgoing> {
+        let (slot, last) = self.served.take()?;
+        let bytes = unsealed.wire_bytes(self.overlay.way(unsealed.peer)?.0.remote);
+        let next = self.out.uplink.peek_sequel(now, slot, last, bytes)?;
+        let geometry = self.transfers.find_mut(last.block)?.block().geometry();
+        if geometry.pieces(next.generation) != geometry.pieces(last.generation) {
+            return None;
+        }
+        let next = self.out.uplink.pop_sequel(slot)?;
+        self.serve(now, slot, next, unsealed.frames.len() / unsealed.frame_len)
     }
 
     /// How far ahead of its pacer the uplink sends, so that the line has work until the next tick. That takes a

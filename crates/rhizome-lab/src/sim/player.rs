@@ -108,7 +108,7 @@ impl<B: LabBackend> Player<B> {
                 sees(Exchange::of(mesh, run.peer, head));
             }
             kind = Kind::of(&run);
-            mesh.bundle(&mut run);
+            mesh.bundle(now, &mut run);
             transmit = mesh.seal(now, &run, out);
         }
         census.record_send(kind, out.len().div_ceil(transmit?.segment_size));

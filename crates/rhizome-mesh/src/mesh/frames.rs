@@ -118,10 +118,10 @@ impl<B: Backend> Mesh<B> {
         }
     }
 
-    /// Lets other control frames for the same neighbour share this one's datagram. A caller that must see every
-    /// frame leaves this out.
-    pub fn bundle(&mut self, outgoing: &mut Outgoing) {
-        self.multicast.out.uplink.bundle(outgoing);
+    /// Lets other frames for the same neighbour share the datagram or the send of those just polled. A caller that
+    /// must see every frame leaves this out.
+    pub fn bundle(&mut self, now: Time, outgoing: &mut Outgoing) {
+        self.multicast.bundle(now, outgoing);
     }
 
     /// The second half of [`handle_datagram`](Mesh::handle_datagram).

@@ -255,6 +255,31 @@ impl Uplink {
         Some((slot, link.queue.pop()?))
     }
 
+    /// The burst that may share a send with the `last` one for a neighbour, of which `unsent_bytes` are yet to be
+    /// counted. That is one of the same live block which could go next anyway.
+    pub fn peek_sequel(
+        &self,
+        now: Time,
+        slot: Slot,
+        last: Queued,
+        unsent_bytes: usize,
+    ) -> Option<Queued> {
+        let next = self.links.get(slot)?.queue.peek().filter(|next| next.block == last.block)?;
+        if next.priority.is_background()
+            || self.pacer.available(now + self.lead) < unsent_bytes as i64
+        {
+            return None;
+        }
+        let ready = self.fronts().filter(|&(_, _, at)| at <= now);
+        let (first, ..) = ready.min_by_key(|&(other, priority, _)| (priority, other != slot))?;
+        (first == slot).then_some(next)
+    }
+
+    /// Takes the burst that [`peek_sequel`](Self::peek_sequel) has given.
+    pub fn pop_sequel(&mut self, slot: Slot) -> Option<Queued> {
+        self.links.get_mut(slot)?.queue.pop()
+    }
+
     /// When padding, which probes for a higher rate, may go next. A train of padding is brief, and goes
     /// before any burst.
     pub fn padding_at(&self) -> Time {
@@ -304,7 +329,7 @@ impl Uplink {
         self.links.iter().filter(|&(slot, _)| !self.held.contains(slot)).filter_map(
             |(slot, link)| {
                 // Neighbours take turns, or one that requests fifty blocks would get fifty shares.
-                let priority = match link.queue.next_priority()? {
+                let priority = match link.queue.peek()?.priority {
                     Priority::Background(at) => Priority::Background(at.max(link.background_at)),
                     priority => priority,
                 };
@@ -351,6 +376,28 @@ mod tests {
         let mut uplink = uplink_with(&[&[early; 100][..], &[late; 2]].concat());
         let order = (100..105).filter_map(|ms| uplink.poll_burst(at(ms))).map(|(slot, _)| slot);
         assert_eq!(order.collect::<Vec<_>>(), [0, 1, 0, 1, 0]);
+    }
+
+    #[test]
+    fn a_burst_shares_a_send_only_if_it_could_go_next_anyway() {
+        let last =
+            Queued { priority: Priority::Manifest, block: BLOCK, generation: 9, datagrams: 1 };
+        let follows = |own, others, last, unsent_bytes| {
+            let uplink = uplink_with(&[(1, own), (0, others)]);
+            uplink.peek_sequel(at(100), 1, last, unsent_bytes).is_some()
+        };
+        let (early, late) = (Priority::Live(1), Priority::Live(2));
+        assert!(follows(early, late, last, 1500));
+        assert!(follows(Priority::Manifest, Priority::Manifest, last, 1500));
+        assert!(!follows(late, early, last, 1500));
+        assert!(!follows(early, late, last, 100_000));
+        assert!(!follows(
+            early,
+            late,
+            Queued { block: BlockId { attempt: 2, ..BLOCK }, ..last },
+            1500
+        ));
+        assert!(!follows(Priority::Background(at(1)), Priority::Background(at(2)), last, 1500));
     }
 
     #[test]

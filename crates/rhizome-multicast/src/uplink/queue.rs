@@ -61,8 +61,8 @@ impl Queue {
         Some(queued)
     }
 
-    pub fn next_priority(&self) -> Option<Priority> {
-        self.heap.peek().map(|first| first.0.priority)
+    pub fn peek(&self) -> Option<Queued> {
+        self.heap.peek().map(|first| first.0)
     }
 
     pub fn forget(&mut self, block: BlockId) {
