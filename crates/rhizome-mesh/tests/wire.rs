@@ -7,8 +7,8 @@ use rand::{RngExt, SeedableRng};
 use rhizome_codec::{Geometry, Share, make_parity};
 use rhizome_mesh::backend::Signatures;
 use rhizome_mesh::wire::{
-    Advert, Advertised, Backlist, Bulletin, BulletinRequest, EPOCH_PAGE, Feedback, Flood, Frame,
-    Inventory, Name, Names, NamesRequest, Phase, PieceHead, Poll, PollAnswer, Post, Query,
+    Advert, Advertised, Backlist, Bulletin, BulletinRequest, Bundle, EPOCH_PAGE, Feedback, Flood,
+    Frame, Inventory, Name, Names, NamesRequest, Phase, PieceHead, Poll, PollAnswer, Post, Query,
     RankReport, STRIPES,
 };
 use rhizome_mesh::{Header, Height, Identity, Manifest, Ristretto, SignedHeader};
@@ -191,6 +191,16 @@ fn frames_are_as_the_document_says() {
         let line = format!("{name}:{};", hex::encode(bytes));
         assert!(document.contains(&line), "docs/protocol.md lacks\n{line}");
     }
+}
+
+#[test]
+fn a_bundle_is_as_the_document_says() {
+    let mut bundle = Bundle::default();
+    for frame in [Frame::Message(&[5]), Frame::Forward(&[11; 2])] {
+        assert!(bundle.push(&frame.to_vec()));
+    }
+    let lines = format!("bundle:\n  {};", hex::encode(bundle.into_payload()));
+    assert!(PROTOCOL.contains(&lines), "docs/protocol.md lacks\n{lines}");
 }
 
 /// Nodes that read frames differently and think that they agree give wrong answers. When this fails, raise

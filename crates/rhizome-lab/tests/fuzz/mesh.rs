@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Buf;
 use rhizome_lab::hostile::LabBackend;
-use rhizome_mesh::wire::{Advert, Advertised, Feedback, Frame, Inventory, RankReport};
+use rhizome_mesh::wire::{Advert, Advertised, Bundle, Feedback, Frame, Inventory, RankReport};
 use rhizome_mesh::{Header, Height, Manifest, PeerId};
 
 use crate::frames::{self, Part};
@@ -102,8 +102,15 @@ impl<B: LabBackend> Script<'_, B> {
                 self.send(frame.to_vec(), flag);
             }
             9 => {
-                let bytes = (0..argument).map(|_| self.byte()).collect();
-                self.send(bytes, true);
+                let bytes = Vec::from_iter((0..argument).map(|_| self.byte()));
+                self.send(bytes.clone(), true);
+                if flag {
+                    let mut bundle = Bundle::default();
+                    for part in bytes.split(|&byte| byte == 0xff) {
+                        bundle.push(part);
+                    }
+                    self.send(bundle.into_payload(), false);
+                }
             }
             kind => self.send_of_block(kind, index, flag),
         }

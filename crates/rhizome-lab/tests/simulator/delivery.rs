@@ -47,6 +47,16 @@ fn links_that_are_faster_than_the_checks_do_not_make_pieces_travel_twice() {
 }
 
 #[test]
+fn a_relay_takes_about_half_more_datagrams_than_it_must_at_most() {
+    let scenario = scenario("nodes = 16\nblocks = 4\nlinks.loss = 0.3");
+    let run = play(&scenario, Arithmetic::Hollow, 1);
+    let datagrams = assert_held(&scenario, &run, &["on-time"]).datagrams_per_block.unwrap();
+    // A block has 6,341 pieces.
+    assert!((6341..9500).contains(&datagrams.received), "{datagrams:?}");
+    assert!((9059..14_000).contains(&datagrams.sent), "{datagrams:?}");
+}
+
+#[test]
 fn eight_million_bytes_and_eight_mebibytes_arrive() {
     for seed in 1..=3 {
         assert_delivered(seed, 8, vec![8_000_000, 8 << 20]);

@@ -6,11 +6,15 @@ use bytes::Bytes;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use rhizome_codec::Geometry;
 use rhizome_mesh::backend::Shape;
-use rhizome_mesh::wire::Frame;
+use rhizome_mesh::wire::{Frame, frames_in};
 use rhizome_mesh::{Backend, Header, Height, Identity, Manifest, Ristretto, SignedHeader};
 
 /// Whatever parses means the same when it is written and read again, and no signature holds.
 pub fn check(input: &[u8]) {
+    frames_in(input).for_each(check_frame);
+}
+
+fn check_frame(input: &[u8]) {
     let Ok(frame) = Frame::parse(input) else { return };
     let written = frame.to_vec();
     match (&frame, Frame::parse(&written).expect("what is written parses")) {
