@@ -232,7 +232,9 @@ mod tests {
     /// The answer to a request, by way of the wire.
     fn page(request: NamesRequest, truth: &Sheet) -> Names {
         let (closed, names) = (truth.closed.highest_first(), truth.names.values().rev().copied());
-        let page = request.answer((truth.post, truth.floor), closed, names).unwrap();
+        let request = NamesRequest { wants_proven: true, ..request };
+        let mut page = request.answer((truth.post, truth.floor), closed, names).unwrap();
+        request.add_proven(&mut page, truth.proven.highest_first());
         let (asked, said) =
             (Frame::NamesRequest(request).to_vec(), Frame::Names(page.clone()).to_vec());
         assert!(said.len() <= asked.len() && asked.len() <= MAX_DIRECT_FRAME);
@@ -297,6 +299,44 @@ mod tests {
             };
             assert_eq!(reach(sheet), reach(&truth));
         }
+    }
+
+    #[test]
+    fn pages_list_all_proven_heights_beside_names_and_closed_ones() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for _ in 0..300 {
+            let stride = 4u64 << rng.random_range(0..50);
+            let skip = |block| Height(block * stride + 1)..=Height((block + 1) * stride - 1);
+            let names = (1001..1100).map(|block| name(block * stride, (block - 1) * stride));
+            let truth = Sheet {
+                floor: Height(1000 * stride),
+                closed: (0..1100).step_by(rng.random_range(1..200)).map(skip).collect(),
+                proven: (0..1000).map(skip).collect(),
+                names: names.map(|name| (name.height, name)).collect(),
+                ..Sheet::default()
+            };
+            let bottom = Height(rng.random_range(1..1000 * stride));
+            let top = bottom.plus(rng.random_range(0..1100 * stride) >> rng.random_range(0..12));
+            let mut survey = Survey::new(7, bottom..=top);
+            assert!((0..100).any(|round| answer(&mut survey, round, &truth).is_none()));
+
+            let (_, sheet) = survey.sheets().next().unwrap();
+            let outside =
+                Spans::from_iter([Height::ZERO..=bottom.below(), top.plus(1)..=Height::MAX]);
+            for (said, all) in [(&sheet.proven, &truth.proven), (&sheet.closed, &truth.closed)] {
+                assert!(said.highest_first().eq(all.without(&outside).highest_first()));
+            }
+        }
+    }
+
+    #[test]
+    fn what_a_member_prunes_after_a_page_takes_nothing_from_that_page() {
+        let mut survey = Survey::new(7, Height(1)..=Height(30));
+        answer(&mut survey, 0, &dense(30));
+        answer(&mut survey, 1, &Sheet { floor: Height(25), ..Sheet::default() });
+        let (_, sheet) = survey.sheets().next().unwrap();
+        let floors = [20, 1].map(|first| sheet.floor_at(Height(first)..=Height(22)).0);
+        assert_eq!(floors, [0, 25]);
     }
 
     #[test]

@@ -67,12 +67,17 @@ impl Lies {
             }
             Frame::Names(mut names) => {
                 names.post = post(names.post);
-                (names.closed, names.floor) = (Vec::new(), Height::ZERO);
+                (names.closed, names.proven, names.floor) = (Vec::new(), Vec::new(), Height::ZERO);
                 // To name only the newest block is to say that the heights which it skips are empty.
                 let keeps = dice.random_range(0..2);
                 names.names.truncate(keeps);
                 match self.spites(dice) {
-                    Some(0) => names.floor = FAR,
+                    Some(0) => {
+                        // Half of the time the liar claims a proof for all that it has pruned.
+                        let pruned = *names.heights.start()..=FAR.min(*names.heights.end());
+                        names.proven.extend((keeps == 0 && !pruned.is_empty()).then_some(pruned));
+                        names.floor = FAR;
+                    }
                     Some(1) => names.closed = vec![names.heights.clone()],
                     Some(_) => {
                         let made_up =
