@@ -305,10 +305,12 @@ fn a_header_that_was_signed_as_a_standby_took_over_hides_none_of_its_blocks() {
     assert_eq!(net.nodes[7].disk.gaps, [(11, 20)]);
 }
 
-/// The members have pruned the skip, so only a proof from before the node went down shows what had no block.
+/// The members have pruned the skip, so only their proofs, or one from before the node went down, show what had no block.
 #[test]
 fn a_node_that_returns_denies_only_the_proven_part_of_a_skip() {
-    for (stays_for, unused) in [(0, "not_ready"), (30_000, "404")] {
+    for (stays_for, are_lost, unused) in
+        [(0, true, "not_ready"), (30_000, true, "404"), (0, false, "404")]
+    {
         let mut net = fail_over_after_a_skip();
         net.run(stays_for);
         net.stop(7);
@@ -317,6 +319,9 @@ fn a_node_that_returns_denies_only_the_proven_part_of_a_skip() {
         net.run(3000);
         for node in [0, 2, 3, 4, 5, 6] {
             net.stop(node);
+            if are_lost {
+                net.nodes[node].disk.skips.clear();
+            }
             net.start(node);
         }
         net.nodes[7].config.retain_blocks = 1000;

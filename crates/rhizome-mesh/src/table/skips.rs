@@ -73,8 +73,12 @@ impl Skips {
         let waivers = self.waivers.iter().map(|(&height, &previous)| (0, height, previous));
         let proofs = self.proofs.iter().map(|(&height, proof)| (1, height, proof.previous));
         let proofs = proofs.filter(|&(_, height, previous)| previous < height.below());
+        let pruned = self.pruned.highest_first();
+        let pruned = pruned.map(|skip| (1, skip.end().plus(1), skip.start().below()));
         let mut bytes = Vec::new();
-        for (kind, height, previous) in waivers.rev().chain(proofs.rev()).take(MAX_SAVED) {
+        for (kind, height, previous) in
+            waivers.rev().chain(proofs.rev()).chain(pruned).take(MAX_SAVED)
+        {
             bytes.put_u8(kind);
             bytes.put_u64(height.0);
             bytes.put_u64(previous.0);
@@ -124,17 +128,14 @@ impl Skips {
         self.full_since.is_none_or(|since| now - since < WAIT)
     }
 
-    /// Records that the floor passes these proven heights.
-    pub fn pass(&mut self, heights: Span) {
-        self.pruned.insert(heights);
-    }
-
     pub fn pruned(&self) -> &Spans {
         &self.pruned
     }
 
-    /// Forgets the blocks that have been pruned.
+    /// Forgets the blocks that have been pruned, but for the heights that were proven.
     pub fn prune(&mut self, floor: Height) {
+        let passed = self.proofs.range(..=floor.plus(1));
+        self.pruned.extend(passed.map(|(height, proof)| proof.previous.plus(1)..=height.below()));
         self.waivers = self.waivers.split_off(&floor.plus(1));
         self.proofs = self.proofs.split_off(&floor.plus(1));
         self.awaited.take_if(|height| height.below() <= floor);
