@@ -10,7 +10,7 @@ Five fixes ([C10], [T2], [T12], [T16], [T18]) each gave members one more memory 
 
 ## The design
 
-The burden of proof is reversed. Nobody remembers what has been pruned.
+The burden of proof is reversed. Nobody remembers which blocks have been pruned. Witnesses [remember pruned proofs](bugs/fast-sparse-chain-gives-needless-gaps.md), and to forget one costs only a `gap`.
 
 - **A witness promises.** It gives no receipt under the skip of a block that it has delivered.
 - **A node proves.** It asks for the names at its skips while the witnesses still keep those heights. Over half of them meet every quorum, so no block was or will be confirmed there.
@@ -39,7 +39,7 @@ On real processes, one run each, `skips_are_no_gap`, `forgotten_in_a_short_stret
 
 - A dense chain sends no frame and writes no file for this. It used to write `signers` twice, and list a span in every answer.
 - A sparse chain costs each node one request to each witness for 16 blocks. With 3,000 nodes and a block every 2 s, a witness gets about 100 a second (by arithmetic).
-- A node that is away until the witnesses have pruned them reports its last 16 skips or so as gaps, and a node that joins may do so for its oldest. It says 503 there, where it used to say 404.
+- A node that is away until the witnesses have pruned 1,024 more reports its last 16 skips or so as gaps. It says 503 there, where it used to say 404.
 - A standby gets no 201 under a skip that a third of the witnesses have stored.
 - A wrong leap can be cured for 104 blocks, not 127. Where most witnesses keep under 120 blocks, a leap may be a `gap`.
 - A witness that crashes between a block and its waiver, or loses the file, gives no receipts under that one header. A third of the witnesses must do so before a confirmation fails.

@@ -21,6 +21,8 @@ use crate::table::{Proof, Table};
 
 /// A batch is this many blocks, or an eighth of the window if that is less.
 const BATCH: usize = 16;
+/// A survey covers at most this many blocks, so that their names come within [`PATIENCE`].
+const MAX_BLOCKS: usize = 256;
 /// A new skip waits this long for a batch, for each public member. A witness so gets 100 requests a second.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(10);
 const LEAST_PAUSE: Duration = Duration::from_secs(2);
@@ -44,6 +46,8 @@ pub(crate) struct SkipSurvey {
     running: Option<Running>,
     /// When the last survey began, and the newest height then.
     begun: (Time, Height),
+    /// The lowest block that the last survey had no room for. The next one begins there.
+    left_out: Option<Height>,
     /// When new skips are next asked about, however few. Each node keeps its own phase.
     due_at: Time,
     /// How long after the last survey began the skips that it left open are asked about again.
@@ -55,6 +59,7 @@ impl SkipSurvey {
         SkipSurvey {
             running: None,
             begun: (now, Height::ZERO),
+            left_out: None,
             due_at: now,
             retry_after: LEAST_PAUSE,
         }
@@ -85,7 +90,7 @@ impl SkipSurvey {
             let is_retry = table.open_skips().all(|header| table.was_surveyed(header.height()));
             self.retry_after =
                 if is_retry { LONGEST_RETRY.min(self.retry_after * 2) } else { LEAST_PAUSE };
-            self.running = Running::begin(polls.stamp(now), table);
+            self.running = Running::begin(polls.stamp(now), &self.next_skips(table));
             self.begun = (now, table.newest().unwrap_or(Height::ZERO));
         }
         let Some(Running { survey, .. }) = &mut self.running else { return Vec::new() };
@@ -95,6 +100,19 @@ impl SkipSurvey {
             request.wants_proven = true;
         }
         requests
+    }
+
+    /// The open skips that the next survey asks about, lowest first.
+    fn next_skips<'a>(&mut self, table: &'a Table) -> Vec<&'a SignedHeader> {
+        let mut skips = Vec::from_iter(table.open_skips());
+        let done = skips.iter().position(|header| Some(header.height()) >= self.left_out);
+        skips.drain(..done.unwrap_or(0));
+        let first = skips.first().map_or(Height::MAX, |header| header.height());
+        let last = table.within(first..=Height::MAX).nth(MAX_BLOCKS - 1);
+        let last = last.map_or(Height::MAX, |entry| entry.height());
+        let rest = skips.split_off(skips.partition_point(|header| header.height() <= last));
+        self.left_out = rest.first().map(|header| header.height());
+        skips
     }
 
     fn is_due(&mut self, now: Time, table: &Table) -> bool {
@@ -117,9 +135,9 @@ impl SkipSurvey {
 }
 
 impl Running {
-    fn begin(stamp: u64, table: &Table) -> Option<Running> {
-        let blocks = Vec::from_iter(table.open_skips().map(SignedHeader::height));
-        let lowest = table.open_skips().map(|header| header.fields().previous.plus(1)).min()?;
+    fn begin(stamp: u64, skips: &[&SignedHeader]) -> Option<Running> {
+        let blocks = Vec::from_iter(skips.iter().map(|header| header.height()));
+        let lowest = skips.iter().map(|header| header.fields().previous.plus(1)).min()?;
         let survey = Survey::new(stamp, lowest..=*blocks.last()?);
         Some(Running { survey, blocks, answered_at: None, has_news: true })
     }

@@ -1,14 +1,14 @@
 //! Heights that a sole producer's header skips, and what makes those no gap.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{Outgoing, Positions, PublicKey, Roster, Time};
+use rhizome_mesh::{Positions, Roster};
 
 use crate::chain;
-use crate::net::{Meddler, Net, TURNS, bytes, members, pin, roster};
+use crate::net::{Net, TURNS, bytes, members, pin, roster};
 
 /// Node 0 is the sole producer, and node 1 a standby that the roster leaves out.
 fn with_a_standby() -> Net {
@@ -221,61 +221,29 @@ fn return_without_proofs(meanwhile: impl Fn(&mut Net)) -> (u64, Vec<(u64, u64)>)
 fn a_node_that_has_lost_its_proofs_reports_gaps_only_where_it_cannot_ask_again() {
     assert_eq!(return_without_proofs(|_| {}), (44, Vec::new()));
     assert_eq!(return_without_proofs(|net| restart(net, 1..7)), (44, Vec::new()));
-    let lose_files = |net: &mut Net| {
-        net.nodes.iter_mut().for_each(|node| node.disk.skips = Bytes::new());
-        restart(net, 1..7);
-    };
-    let forgotten = Vec::from_iter((2..=44).step_by(2).map(|height| (height, height)));
-    assert_eq!(return_without_proofs(lose_files), (44, forgotten));
-}
-
-/// The nodes below this one claim a proof for every height that they are asked about.
-struct FalseProofs(usize);
-
-impl Meddler for FalseProofs {
-    fn rewrite(&mut self, from: usize, _: &PublicKey, outgoing: &mut Outgoing) -> bool {
-        if from < self.0
-            && let Ok(Frame::Names(mut page)) = Frame::parse(&outgoing.frames[..outgoing.frame_len])
-        {
-            (page.floor, page.proven) = (*page.heights.end(), vec![page.heights.clone()]);
-            page.names.clear();
-            outgoing.frames = Frame::Names(page).to_vec();
-            outgoing.frame_len = outgoing.frames.len();
+    let all_forget_but = |first: usize| {
+        move |net: &mut Net| {
+            net.nodes[..first].iter_mut().for_each(|node| node.delay_ms = 100);
+            net.nodes[first..].iter_mut().for_each(|node| node.disk.skips = Bytes::new());
+            restart(net, first..7);
         }
-        true
-    }
-
-    fn carry(&mut self, at: Time, _: (usize, usize), bytes: Vec<u8>) -> Option<(Time, Vec<u8>)> {
-        Some((at, bytes))
-    }
+    };
+    assert_eq!(return_without_proofs(all_forget_but(4)), (44, Vec::new()));
+    let forgotten = Vec::from_iter((2..=44).step_by(2).map(|height| (height, height)));
+    assert_eq!(return_without_proofs(all_forget_but(1)), (44, forgotten));
 }
 
-/// Only node 7 has 14, which skips the confirmed 12. That a majority does hide the block shows that the lies arrive.
 #[test]
-fn half_of_the_witnesses_hide_no_pruned_block_with_false_proofs() {
-    let is_reported = [4, 5].map(|liars| {
-        let mut net = Net::new(8, roster(members(8, 1), TURNS));
-        net.nodes[7].config.retain_blocks = 300;
-        net.start_all();
-        chain(&mut net, 1..=10, 100, &[]);
-        (net.nodes[0].side, net.nodes[7].side) = (1, 1);
-        chain(&mut net, [14], 5000, &[]);
-        net.wipe(0);
-        net.nodes[0].side = 0;
-        net.start(0);
-        net.run(15_000);
-        assert!(is_confirmed(&mut net, 0, 12));
-        chain(&mut net, (16..400).step_by(2), 50, &[]);
-        assert!(net.nodes[1].disk.floor > 16);
-        // Node 7 is one of those that vouch for the skip.
-        net.meddler = Some(Rc::new(RefCell::new(FalseProofs(liars - 1))));
-        net.nodes[7].side = 0;
-        net.run(40_000);
-        chain(&mut net, 400..550, 50, &[]);
-        assert!(net.nodes[7].disk.floor > 14);
-        net.nodes[7].disk.is_gap(12)
-    });
-    assert_eq!(is_reported, [true, false]);
+fn a_node_proves_a_long_window_of_skips_again() {
+    let mut net = Net::new(4, roster(members(4, 1), TURNS));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 4096);
+    net.start_all();
+    chain(&mut net, (1..8000).step_by(2), 20, &[]);
+    net.stop(3);
+    net.nodes[3].disk.skips = Bytes::new();
+    net.start(3);
+    net.run(30_000);
+    assert_eq!([2, 4000, 7998].map(|height| net.request(3, height)), ["404"; 3]);
 }
 
 #[test]

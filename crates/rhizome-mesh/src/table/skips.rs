@@ -17,7 +17,7 @@ use bytes::{Buf, BufMut, Bytes};
 use rhizome_link::Time;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::Height;
-use rhizome_wire::spans::{Span, Spans};
+use rhizome_wire::spans::Spans;
 
 /// How long a full table waits for a proof before it reports a skip as a gap.
 const WAIT: Duration = Duration::from_secs(5);
