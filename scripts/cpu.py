@@ -9,26 +9,30 @@ The devnet has 12 nodes, 30 % loss and single datagrams. Totals with callees nee
 
 import os
 import re
+import signal
 import subprocess
 import sys
 import tempfile
+import time
 from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
 
 RELAYS = 11
 BLOCKS = 8
+WARMUP_S = 10.0
 SCENARIO = f"""
 nodes = {RELAYS + 1}
 blocks = {BLOCKS}
-warmup_s = 10.0
+warmup_s = {WARMUP_S}
 hostile = 0.0
 links.loss = 0.3
 told = "caps"
 single_datagrams = true
 """
-BLOCKS_SAMPLED = 5
-BLOCK_INTERVAL_S = 2
-SAMPLES_A_SECOND = 1999
+# The profile ends with the last delivery. It begins as long before the first block as the pause between two.
+PAUSE_S = 1.3
+SAMPLES_A_SECOND = 999
 
 # A thread's name, and then its functions from the outermost inwards.
 Stack = tuple[str, ...]
@@ -63,6 +67,11 @@ def read_stacks(data: Path) -> Counter[Stack]:
     return stacks
 
 
+def await_line(lines: Iterable[str], pattern: str) -> None:
+    if not any(re.match(pattern, line) for line in lines):
+        sys.exit(f"the devnet ended with no line like {pattern!r}")
+
+
 def sample(binary: str, flags: list[str]) -> tuple[dict[Stack, float], dict[str, float]]:
     """A mean relay's milliseconds in each stack, and the wake-ups of each of its threads, for one block."""
     with tempfile.TemporaryDirectory() as directory:
@@ -71,18 +80,19 @@ def sample(binary: str, flags: list[str]) -> tuple[dict[Stack, float], dict[str,
         command = [binary, "devnet", str(scenario), *flags]
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as devnet:
             assert devnet.stdout
-            if not any(re.match(r"block +2:", line) for line in devnet.stdout):
-                sys.exit("the devnet delivered no second block")
+            await_line(devnet.stdout, "Started")
+            time.sleep(WARMUP_S - PAUSE_S)
             pids = relays(devnet.pid)
             before = sleeps(pids)
             record = ["perf", "record", "-qgN", "-F", str(SAMPLES_A_SECOND), "-o", str(data)]
-            duration = str(BLOCKS_SAMPLED * BLOCK_INTERVAL_S)
-            subprocess.run([*record, "-p", ",".join(map(str, pids)), "sleep", duration], check=True)
-            woken = sleeps(pids) - before
+            with subprocess.Popen([*record, "-p", ",".join(map(str, pids))]) as perf:
+                await_line(devnet.stdout, f"block +{BLOCKS}:")
+                woken = sleeps(pids) - before
+                perf.send_signal(signal.SIGINT)
             for line in devnet.stdout:
                 if line.startswith(("publish to", "CPU a block", "received /", "Of ", "Warning")):
                     print(line, end="")
-        blocks = len(pids) * BLOCKS_SAMPLED
+        blocks = len(pids) * BLOCKS
         times = {stack: count * 1000 / SAMPLES_A_SECOND / blocks for stack, count in read_stacks(data).items()}
         return times, {thread: count / blocks for thread, count in woken.items()}
 

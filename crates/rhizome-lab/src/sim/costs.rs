@@ -1,54 +1,50 @@
 //! What a simulated node pays for its work, in nanoseconds. This is the whole table.
 //!
-//! The figures are those of a 2.3 GHz Xeon with AVX-512 IFMA; `journal/simulator.md` says where
-//! each comes from. They are charged with and without real cryptography alike.
+//! `scripts/costs.py` fits the figures to a profile of real relays with AVX-512 IFMA on a shared machine, cold caches
+//! included; see `journal/beat.md`. They are charged with and without real cryptography alike.
 
 use std::time::Duration;
 
 use rhizome_mesh::Work;
 
-/// The figures for the packet thread and the jobs are for a quiet core with warm caches. Real nodes
-/// on shared machines have neither, and forty on one were measured at this much of the sum.
-const IN_PRACTICE_PERCENT: u32 = 170;
-
 // The packet thread.
-/// Waking up, polling the mesh and going back to sleep.
-const STEP: usize = 6_000;
+/// Waking up, the mean share of timers and upkeep, and going back to sleep.
+const STEP: usize = 48_000;
 /// Taking a datagram from the socket, opening it and handling it.
-const RECEIVE: usize = 1_300;
+const RECEIVE: usize = 2_200;
 /// What a datagram adds to that if the kernel hands it over alone.
-const RECEIVE_SINGLY: usize = 1_000;
-const RECEIVE_PER_KB: usize = 600;
+const RECEIVE_SINGLY: usize = 1_700;
+const RECEIVE_PER_KB: usize = 1_000;
 /// One call to send, whatever the number of datagrams.
-const SEND_CALL: usize = 5_000;
-const SEND: usize = 400;
-const SEND_PER_KB: usize = 400;
+const SEND_CALL: usize = 7_300;
+const SEND: usize = 580;
+const SEND_PER_KB: usize = 580;
 /// Mixing one piece.
-const RECODE: usize = 600;
+const RECODE: usize = 1_100;
 
 // Jobs.
-const SIGN: usize = 20_000;
-const CHECK_SIGNATURE: usize = 45_000;
-const DECOMPRESS_POINT: usize = 680;
-const COMMIT_PIECE: usize = 2_600;
-const CHECK: usize = 44_000;
-const CHECK_GENERATION: usize = 20_000;
-const CHECK_PIECE: usize = 300;
-const EXPLAIN_PIECE: usize = 2_500;
-const DECODE_PIECE: usize = 1_800;
-const SPARES_PER_KB: usize = 280;
+const SIGN: usize = 34_000;
+const CHECK_SIGNATURE: usize = 94_000;
+const DECOMPRESS_POINT: usize = 1_400;
+const COMMIT_PIECE: usize = 4_400;
+const CHECK: usize = 52_000;
+const CHECK_GENERATION: usize = 23_000;
+const CHECK_PIECE: usize = 350;
+const EXPLAIN_PIECE: usize = 2_900;
+const DECODE_PIECE: usize = 2_700;
+const SPARES_PER_KB: usize = 480;
 /// With as many generations missing as there are spares. With one it is 250.
-const RESTORE_PER_KB: usize = 340;
-const HASH_PER_KB: usize = 170;
+const RESTORE_PER_KB: usize = 710;
+const HASH_PER_KB: usize = 360;
 
 // The client and the disk.
 const UPLOAD_CALL: usize = 300_000;
 const UPLOAD_PER_KB: usize = 500;
 const DISK_PER_KB: usize = 1_000;
 /// Copying, and the file system's work in the syncs along the way.
-const DISK_CPU_PER_KB: usize = 700;
+const DISK_CPU_PER_KB: usize = 1_100;
 /// Sending a new block to a client, from memory.
-const SERVE_PER_KB: usize = 630;
+const SERVE_PER_KB: usize = 590;
 
 /// One `fdatasync`, beyond the time that its bytes take.
 pub(super) const SYNC: Duration = Duration::from_micros(500);
@@ -69,21 +65,17 @@ fn charge(account: &str, cost: Duration) -> Duration {
     cost
 }
 
-fn in_practice(cost: Duration) -> Duration {
-    cost * IN_PRACTICE_PERCENT / 100
-}
-
 /// One turn of the packet thread, in which it received so many datagrams and bytes.
 pub(super) fn step(datagrams: usize, bytes: usize, single_datagrams: bool) -> Duration {
     let each = if single_datagrams { RECEIVE + RECEIVE_SINGLY } else { RECEIVE };
-    charge("turns", in_practice(nanos(STEP, 0, 0)))
-        + charge("receiving", in_practice(nanos(datagrams * each, RECEIVE_PER_KB, bytes)))
+    charge("turns", nanos(STEP, 0, 0))
+        + charge("receiving", nanos(datagrams * each, RECEIVE_PER_KB, bytes))
 }
 
 /// One burst, of which `mixed` datagrams are pieces.
 pub(super) fn send(datagrams: usize, bytes: usize, mixed: usize) -> Duration {
-    charge("sending", in_practice(nanos(SEND_CALL + datagrams * SEND, SEND_PER_KB, bytes)))
-        + charge("mixing", in_practice(nanos(mixed * RECODE, 0, 0)))
+    charge("sending", nanos(SEND_CALL + datagrams * SEND, SEND_PER_KB, bytes))
+        + charge("mixing", nanos(mixed * RECODE, 0, 0))
 }
 
 pub(super) fn job(work: Work) -> Duration {
@@ -113,7 +105,7 @@ pub(super) fn job(work: Work) -> Duration {
         ("decoding", decoded * DECODE_PIECE),
         ("whole-blocks", whole / 1000),
     ];
-    accounts.into_iter().map(|(account, ns)| charge(account, in_practice(nanos(ns, 0, 0)))).sum()
+    accounts.into_iter().map(|(account, ns)| charge(account, nanos(ns, 0, 0))).sum()
 }
 
 /// A client's publish call, until the node has the whole block.
