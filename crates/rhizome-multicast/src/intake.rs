@@ -108,18 +108,18 @@ impl<B: Backend> Intake<B> {
 
     // ---- Frames ----
 
-    /// Takes in a piece or a manifest.
+    /// Takes in a piece or a manifest, with the bytes that its frame was read from.
     pub fn handle_data(
         &mut self,
         now: Time,
-        (from, payload): (Sender, &[u8]),
+        (from, frame, payload): (Sender, &Frame<'_>, &[u8]),
         listing: impl Fn(Height) -> Listing,
         transfers: &mut Transfers<B>,
         around: &Neighbourhood,
         out: &mut Output<B>,
     ) -> Fate {
-        let (height, fate) = match Frame::parse(payload) {
-            Ok(Frame::Piece(head, piece)) => {
+        let (height, fate) = match *frame {
+            Frame::Piece(head, piece) => {
                 let block = self.route(from.slot, head, transfers);
                 let (id, generation) = (block.map(Assembly::id), usize::from(head.generation));
                 let state = block.and_then(|block| block.generations().get(generation));
@@ -143,7 +143,7 @@ impl<B: Backend> Intake<B> {
                     }),
                 )
             }
-            Ok(Frame::Manifest { height, tag, generation, manifest }) => {
+            Frame::Manifest { height, tag, generation, manifest } => {
                 let listing = listing(height);
                 let is_listed =
                     matches!(listing, Listing::Listed { tag: listed, .. } if listed == tag);

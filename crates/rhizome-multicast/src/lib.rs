@@ -37,6 +37,7 @@ mod trees;
 // What goes out next.
 pub mod messages;
 pub mod output;
+mod run_buffer;
 pub mod uplink;
 
 // The blocks in memory: pushed down the trees, and pulled when late.

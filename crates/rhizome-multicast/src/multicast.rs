@@ -19,6 +19,7 @@ use crate::job::{BlockId, Task};
 use crate::messages::Messages;
 use crate::neighbourhood::Neighbourhood;
 use crate::output::Output;
+use crate::run_buffer;
 use crate::sampler::Sampler;
 use crate::score::Scores;
 use crate::slot::{Sender, Slot};
@@ -204,12 +205,13 @@ impl<B: Backend> Multicast<B> {
         &mut self,
         now: Time,
         from: Sender,
-        payload: &[u8],
+        (frame, payload): (&Frame<'_>, &[u8]),
         listing: impl Fn(Height) -> Listing,
     ) -> Fate {
         let without_tick = self.without_tick(now);
         let Multicast { transfers, around, out, .. } = self;
-        let fate = self.intake.handle_data(now, (from, payload), listing, transfers, around, out);
+        let fate =
+            self.intake.handle_data(now, (from, frame, payload), listing, transfers, around, out);
         if matches!(fate, Fate::Innovative | Fate::Surplus) {
             let bytes = piece_wire_bytes(self.config.roster.width());
             around.socket.record_piece(without_tick);
@@ -240,8 +242,10 @@ impl<B: Backend> Multicast<B> {
         loop {
             let mut outgoing = self.poll_outgoing(now)?;
             self.bundle(now, &mut outgoing);
-            if let Some(transmit) = self.seal(now, &outgoing, out) {
-                return Some(transmit);
+            let transmit = self.seal(now, &outgoing, out);
+            run_buffer::give_back(outgoing.frames);
+            if transmit.is_some() {
+                return transmit;
             }
         }
     }

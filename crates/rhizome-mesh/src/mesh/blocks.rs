@@ -126,18 +126,27 @@ impl<B: Backend> Mesh<B> {
             .map(|(slot, neighbour)| Sender { slot, id: neighbour.id });
         for from in senders.collect::<Vec<_>>() {
             for payload in self.multicast.intake.take_early_frames(from.slot, height) {
-                self.handle_data(now, from, &payload);
+                if let Ok(frame) = Frame::parse(&payload) {
+                    self.handle_data(now, from, &frame, &payload);
+                }
             }
         }
     }
 
-    pub(super) fn handle_data(&mut self, now: Time, from: Sender, payload: &[u8]) {
+    pub(super) fn handle_data(
+        &mut self,
+        now: Time,
+        from: Sender,
+        frame: &Frame<'_>,
+        payload: &[u8],
+    ) {
         let table = &self.table;
-        let fate = self.multicast.handle_data(now, from, payload, |height| table.listing(height));
+        let fate =
+            self.multicast.handle_data(now, from, (frame, payload), |height| table.listing(height));
         let Multicast { around, out, .. } = &mut self.multicast;
         // The sender has not heard of the cancellation, and may be pushing without feedback.
         if fate == Fate::Cancelled
-            && let Ok(Frame::Piece(PieceHead { height, left: 0, .. }, _)) = Frame::parse(payload)
+            && let Frame::Piece(PieceHead { height, left: 0, .. }, _) = *frame
             && let Some(entry) = table.listed(height)
         {
             answers::cancellation(now, from.slot, &entry.header, around, &mut out.uplink);

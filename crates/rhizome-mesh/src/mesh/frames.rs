@@ -168,9 +168,9 @@ impl<B: Backend> Mesh<B> {
                     self.multicast.around.piece_spacing(self.multicast.config.roster.width());
                 let at = self.multicast.without_tick(now);
                 self.multicast.around.neighbours.record_run(at, slot, head.left, spacing);
-                self.handle_data(now, from, payload);
+                self.handle_data(now, from, &frame, payload);
             }
-            Frame::Manifest { .. } => self.handle_data(now, from, payload),
+            Frame::Manifest { .. } => self.handle_data(now, from, &frame, payload),
             Frame::Feedback(feedback) => self.handle_feedback(now, from, number, &feedback),
             Frame::Header { age, header } => self.handle_header(now, from, age, header),
             Frame::HeaderRequest(heights) => answers::headers(

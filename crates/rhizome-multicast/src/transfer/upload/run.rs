@@ -4,6 +4,7 @@ use rhizome_codec::{Coefficients, Combination, payload_len};
 use rhizome_wire::wire::{Frame, PieceHead, piece_wire_bytes};
 
 use crate::backend::Backend;
+use crate::run_buffer;
 use crate::transfer::assembly::{Assembly, Generation};
 
 /// The most datagrams that Linux takes in one such call.
@@ -42,14 +43,17 @@ pub(super) fn piece_frames<B: Backend>(
     let shape = state.shape();
     let payload_at = head.encoded_len() + Coefficients::encoded_len(shape.pieces, bits);
     let frame_len = payload_at + payload_len(shape.width) - B::omitted_from_piece(shape);
-    let mut frames = Vec::with_capacity(drawn.len() * frame_len);
-    for (index, piece) in drawn.iter().enumerate() {
+    let (mut frames, mut front) =
+        (run_buffer::take(drawn.len() * frame_len), Vec::with_capacity(payload_at));
+    let mut payloads: [&mut [u8]; MAX_DATAGRAMS] = std::array::from_fn(|_| Default::default());
+    for (index, (piece, frame)) in drawn.iter().zip(frames.chunks_mut(frame_len)).enumerate() {
         let left = (drawn.len() - 1 - index) as u8;
-        Frame::Piece(PieceHead { left, ..head }, &[]).write(&mut frames);
-        piece.coefficients.write(shape.pieces, bits, &mut frames);
-        frames.resize((index + 1) * frame_len, 0);
+        front.clear();
+        Frame::Piece(PieceHead { left, ..head }, &[]).write(&mut front);
+        piece.coefficients.write(shape.pieces, bits, &mut front);
+        frame[..payload_at].copy_from_slice(&front);
+        payloads[index] = &mut frame[payload_at..];
     }
-    let payloads = frames.chunks_mut(frame_len).map(|frame| &mut frame[payload_at..]);
-    state.write_payloads(drawn, &mut payloads.collect::<Vec<_>>());
+    state.write_payloads(drawn, &mut payloads[..drawn.len()]);
     Some(frames)
 }
