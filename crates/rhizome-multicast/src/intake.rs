@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_link::{PeerId, Stray, Time};
@@ -278,6 +279,11 @@ impl<B: Backend> Intake<B> {
     /// Makes the ready pieces due for verification now, without waiting for more.
     pub fn hurry(&mut self) {
         self.verifier.hurry();
+    }
+
+    /// See [`Verifier::set_patience`].
+    pub(crate) fn set_patience(&mut self, patience: Duration) {
+        self.verifier.set_patience(patience);
     }
 
     /// When the next batch is due.

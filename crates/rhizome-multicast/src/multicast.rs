@@ -25,7 +25,7 @@ use crate::score::Scores;
 use crate::slot::{Sender, Slot};
 use crate::tick::{self, Tick};
 use crate::time::{TIMER_SLACK, Timer};
-use crate::transfer::{Link, Transfer};
+use crate::transfer::{Link, Stage, Transfer};
 use crate::transfers::Transfers;
 use crate::uplink::{Outgoing, Queued, Transmit, Uplink, Urgency};
 use crate::verify::Verifier;
@@ -133,6 +133,15 @@ impl<B: Backend> Multicast<B> {
         let Neighbourhood { socket, congestion, .. } = &self.around;
         let rate = congestion.uplink_rate().max(congestion.downlink_rate());
         self.tick.begin_turn(socket.read_through(now), is_ending, rate);
+
+        // A block's last pieces are on the way to its delivery, also once they are all here.
+        let is_pressing = (self.transfers.iter())
+            .any(|transfer| transfer.is_ending() && transfer.block().stage() == Stage::Gathering);
+        self.intake.set_patience(if is_pressing {
+            Duration::ZERO
+        } else {
+            self.tick.patience(rate)
+        });
     }
 
     /// A node that has asked for something, or has news, sees to it sooner than on the links' beat.

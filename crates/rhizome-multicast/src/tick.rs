@@ -42,6 +42,12 @@ impl Tick {
         self.next = if self.pieces < LEAST_PIECES { now } else { now + period };
     }
 
+    /// How long work may wait for more of its kind: while there is a tick, just less than that, so
+    /// that the next one finds the work due.
+    pub fn patience(&self, bits_per_s: u64) -> Duration {
+        if self.pieces < LEAST_PIECES { Duration::ZERO } else { period(bits_per_s) * 3 / 4 }
+    }
+
     /// Brings the next tick forward to this time, unless it comes sooner.
     pub fn end_by(&mut self, at: Time) {
         self.next = self.next.min(at);

@@ -95,6 +95,11 @@ impl<B: Backend> Inbox<B> {
         self.ready.checkable_since()
     }
 
+    /// When the first piece that is ready was taken in.
+    pub fn first_arrived(&self) -> Option<Time> {
+        self.ready.first_arrived()
+    }
+
     /// The block whose ready pieces are verified next.
     pub fn next_block(&self) -> Option<BlockId> {
         self.ready.next_block()

@@ -104,6 +104,8 @@ pub struct Verifier<B: Backend> {
     roster: Arc<Roster>,
     /// The most pieces of one sender in a batch.
     batch: usize,
+    /// See [`Self::set_patience`].
+    patience: Duration,
     senders: Slots<Inbound<B>>,
     strays: Strays<B>,
     /// The transfers that ended last, newest first.
@@ -128,6 +130,7 @@ impl<B: Backend> Verifier<B> {
         Verifier {
             roster,
             batch: batch.clamp(1, MAX_PER_SENDER),
+            patience: Duration::ZERO,
             senders: Slots::default(),
             strays: Strays::default(),
             ended: VecDeque::new(),
@@ -409,6 +412,11 @@ impl<B: Backend> Verifier<B> {
         self.senders.values_mut().for_each(|sender| sender.inbox.hurry());
     }
 
+    /// Lets a sender's urgent pieces wait this long for another's batch, unless they fill their own.
+    pub fn set_patience(&mut self, patience: Duration) {
+        self.patience = patience;
+    }
+
     /// When the next batch is due.
     pub fn poll_timeout(&self, around: &Neighbourhood) -> Time {
         self.due_times(around).map(|(_, at)| at).min().unwrap_or(Time::MAX)
@@ -466,10 +474,10 @@ impl<B: Backend> Verifier<B> {
     fn due_times(&self, around: &Neighbourhood) -> impl Iterator<Item = (Slot, Time)> {
         let senders = self.senders.iter().filter(|_| self.running < MAX_BATCHES);
         senders.filter_map(|(slot, Inbound { inbox, .. })| {
-            inbox.next_block()?;
+            let waited_at = inbox.first_arrived()? + self.patience;
             let sender = around.neighbours.get(slot)?;
             let is_free = !self.busy.contains_key(&sender.id);
-            is_free.then(|| (slot, inbox.due_at(self.batch, sender.run_ends_at)))
+            is_free.then(|| (slot, inbox.due_at(self.batch, sender.run_ends_at.max(waited_at))))
         })
     }
 
@@ -599,7 +607,28 @@ mod tests {
 
     use super::*;
     use crate::backend::Ristretto;
-    use crate::fixtures::{ME, config, peer};
+    use crate::fixtures::{ME, at, config, neighbourhood, peer};
+
+    #[test]
+    fn patience_holds_urgent_pieces_back_only_until_they_fill_a_batch() {
+        let mut verifier =
+            Verifier::<Ristretto>::new(config(ME).roster, 20, StdRng::seed_from_u64(1));
+        verifier.join(0, [0; 32]);
+        verifier.set_patience(Duration::from_millis(3));
+        let (around, block) = (neighbourhood(ME, &[10]), BlockId { height: Height(1), attempt: 0 });
+        for pieces in 1..=MAX_PER_SENDER {
+            let piece = Unverified {
+                origin: Origin { sender: peer(0), block, generation: 0, ticket: None },
+                binding: Binding::default(),
+                piece: rhizome_codec::Source::from_bytes(&[1], 1, 1).recode(&mut rand::rng()),
+                arrived: at(100),
+                checkable_since: at(100),
+            };
+            verifier.senders.get_mut(0).unwrap().inbox.push(piece, true);
+            let due = if pieces < MAX_PER_SENDER { at(103) } else { Time::ZERO };
+            assert_eq!(verifier.poll_timeout(&around), due);
+        }
+    }
 
     #[test]
     fn a_new_link_does_not_let_a_peer_have_more_manifests_verified_at_once() {
