@@ -108,7 +108,7 @@ mod tests {
     fn brief_job() -> Job<Ristretto> {
         let (block, shape) =
             (BlockId { height: Height(1), attempt: 0 }, Shape { pieces: 1, width: 1, bytes: 1 });
-        Job(Task::Decode { block, generation: 0, shape, rows: Vec::new() }, Time::ZERO)
+        Job(Task::Decode { block, generation: 0, shape, rows: Default::default() }, Time::ZERO)
     }
 
     #[test]

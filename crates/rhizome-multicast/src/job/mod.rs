@@ -60,7 +60,7 @@ pub enum Task<B: Backend> {
         block: BlockId,
         generation: usize,
         shape: Shape,
-        rows: Vec<B::Verified>,
+        rows: Arc<B::Recoder>,
     },
     Parity {
         block: BlockId,
@@ -130,7 +130,7 @@ impl<B: Backend> Job<B> {
                 Outcome::Verified { senders, verdicts: verify::verify(&challenge, suspects) }
             }
             Task::Decode { block, generation, shape, rows } => {
-                Outcome::Decoded { block, generation, chunk: B::decode(&rows, shape) }
+                Outcome::Decoded { block, generation, chunk: B::decode(B::rows(&rows), shape) }
             }
             Task::Parity { block, geometry, sources } => {
                 Outcome::Parity { block, parity: B::make_parity(geometry, &sources) }

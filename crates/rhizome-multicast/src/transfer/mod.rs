@@ -471,7 +471,7 @@ impl<B: Backend> Transfer<B> {
         let Some(rows) = state.decodable_rows() else {
             return self.offer_to_all(now, generation, around, &mut out.uplink);
         };
-        let (block, shape, rows) = (self.assembly.id(), state.shape(), rows.to_vec());
+        let (block, shape) = (self.assembly.id(), state.shape());
         let task = Task::Decode { block, generation, shape, rows };
         if self.is_requested(generation) {
             out.tasks.push_front(task);

@@ -49,8 +49,8 @@ struct Rows<B: Backend> {
     next_ticket: Ticket,
     /// Rows of full rank have failed to decode, so only [small](SMALL_BITS) ones count from now on.
     takes_only_small: bool,
-    /// The only pieces that are ever recoded or decoded.
-    verified: B::Recoder,
+    /// The only pieces that are ever recoded or decoded. The job that decodes them shares them.
+    verified: Arc<B::Recoder>,
 }
 
 pub struct Generation<B: Backend> {
@@ -122,9 +122,9 @@ impl<B: Backend> Generation<B> {
     }
 
     /// The generation's rows, if there are enough to decode and that is still to be done.
-    pub fn decodable_rows(&self) -> Option<&[B::Verified]> {
+    pub fn decodable_rows(&self) -> Option<Arc<B::Recoder>> {
         let Content::Partial(rows) = &self.content else { return None };
-        Some(B::rows(&rows.verified)).filter(|rows| rows.len() == self.shape.pieces)
+        (self.verified_rank() == self.shape.pieces).then(|| Arc::clone(&rows.verified))
     }
 
     /// Chooses `count` random combinations to send. Also returns, for the counters, how many of
@@ -219,7 +219,7 @@ impl<B: Backend> Generation<B> {
                 unverified: Vec::with_capacity(self.shape.pieces),
                 next_ticket: 0,
                 takes_only_small: false,
-                verified: B::Recoder::default(),
+                verified: Arc::default(),
             }));
         }
         let Content::Partial(rows) = &mut self.content else { return None };
@@ -240,7 +240,7 @@ impl<B: Backend> Generation<B> {
         };
         rows.unverified.swap_remove(index);
         match verified {
-            Some(piece) => B::push(&mut rows.verified, piece),
+            Some(piece) => B::push(Arc::make_mut(&mut rows.verified), piece),
             None => rows.recount(self.shape),
         }
     }
@@ -262,7 +262,7 @@ impl<B: Backend> Generation<B> {
         let old = std::mem::take(&mut rows.verified);
         for (index, row) in B::rows(&old).iter().enumerate() {
             if !unwanted(index, B::row_coefficients(row)) {
-                B::push(&mut rows.verified, row.clone());
+                B::push(Arc::make_mut(&mut rows.verified), row.clone());
             }
         }
         rows.recount(self.shape);
