@@ -370,6 +370,7 @@ impl<B: Backend> Multicast<B> {
                 return;
             }
             outgoing.frames.extend_from_slice(&run.frames);
+            run_buffer::give_back(run.frames);
         }
     }
 
