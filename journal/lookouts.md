@@ -12,13 +12,16 @@ Only the last was built. All figures are calculated.
 | Any later epoch in a lot's answer sets off a read | The news then spreads by one round of 2 s a hop. Among 3,000, four lots in ten have no witness that has moved. |
 | A lease: witnesses announce a handover 40 s ahead | It is exact, but each change of stakes would take 40 s, and wishes would have to be kept that long. |
 | Always read the witnesses | 1,500 polls a second for each. |
-| Poll seven seats, drawn by weight, with each round | Chosen. It adds about 160 polls a second for each. |
+| Poll ten seats, drawn by weight, with each round | Chosen. It adds about 230 polls a second for each, and twice that at 30 % loss. |
 
 ## The rules
 
-- The lot's word holds for no later time than one at which all seven have voted, and four have agreed. It never goes back.
-- A block can be confirmed while just under a third of the seats are still in office and in reach. Four of seven are among those at one node in six, and all seven at one in 2,200.
-- So one lookout that abstains or is silent makes the node read all witnesses. If those agree, its seat is drawn again.
-
-We first let only an abstention void a round. [A cut around the seats](bugs/cut-around-the-seats.md) showed that silence must too.
+- The lot's word holds for no later time than one at which nine of the ten have voted, and six have agreed. It never goes back. Otherwise the node reads all witnesses.
+- A block can be confirmed while just under a third of the seats are still in office and in reach. Nine of ten are among those at one node in 2,800.
+- With 2 % of the seats failed, 1.6 % of the nodes read all witnesses.
 - When a node moves on, its lot's last word lasts its 5 s, as that of former witnesses does.
+
+## Two rules that failed
+
+- Four of seven, and only an abstention voids a round. [A cut around the seats](bugs/cut-around-the-seats.md) left one node in eight ready.
+- All of seven, and a failed seat is drawn again after a read of all. A first cut of 30 seats then moves all lookouts to the other 34, and by calculation a second cut fools one node in 29.

@@ -8,8 +8,8 @@ In a second run, one witness abstained with stamps that were 4 s old, and so mad
 **Cause.** A silent lookout voids no round, so four lookouts among the other 21 seats are enough. By calculation one node in six has those. The seats are public, so a cut can aim at them.
 And `Lot::follow_lookouts` moves the lot's word back to before the poll that a lookout names.
 
-**Fix.** The lot's word moves only to a time at which all seven lookouts have voted, and never back. A lookout that is silent for a second, or abstains, sets off a read of all witnesses. It is replaced only if that read succeeds.
+**Fix.** The lot's word moves only to a time at which nine of ten lookouts have voted, and never back. If they have not within a second, the node reads all witnesses.
 
 **Test.** Both of `crates/rhizome-lab/tests/control_plane/worst_cases/lookouts.rs`.
 
-**Cost.** A few more reads of all witnesses after one has failed. By calculation, one node in 2,200 still has all its lookouts outside such a cut.
+**Cost.** More polls, above all while many witnesses are down. By calculation, one node in 2,800 still has all its lookouts outside such a cut.

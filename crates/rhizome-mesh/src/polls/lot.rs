@@ -5,8 +5,8 @@
 //! confirmed out of this node's sight only if over two thirds of the seats have left office or are out of reach.
 //!
 //! Invariants:
-//! - The lot's word holds for no later time than one at which all lookouts have voted, and most have agreed.
-//! - A lookout that fails is replaced only after most witnesses have agreed since, so no cut can choose the lookouts.
+//! - The lot's word holds for no later time than one at which all lookouts but one have voted, and most have agreed.
+//! - A lookout that fails is not replaced, or a series of cuts could choose the lookouts.
 
 use std::time::Duration;
 
@@ -20,8 +20,8 @@ use super::holdings::Holdings;
 use super::panel::Panel;
 use super::read::{Asker, Read, STALE_AFTER};
 
-/// The lookouts have so many seats. All are among a given third at one node in 2,200.
-const LOOKOUTS: usize = 7;
+/// The lookouts have so many seats. Nine of them are among a given third at one node in 2,800.
+const LOOKOUTS: usize = 10;
 /// A lookout has failed if its vote has been wanted for this long. That leaves time to read all the witnesses.
 const VOTES_WITHIN: Duration = Duration::from_millis(1250);
 
@@ -29,15 +29,6 @@ pub(super) struct Lot {
     pub members: Read,
     lookouts: Read,
     seats: Vec<PublicKey>,
-    lapse: Option<Lapse>,
-    rng: SmallRng,
-}
-
-/// A lookout has not voted in a round.
-#[derive(Clone, Copy)]
-struct Lapse {
-    round: Time,
-    noticed_at: Time,
 }
 
 impl Lot {
@@ -46,13 +37,7 @@ impl Lot {
         let (mut members, mut rng) = (Read::new(now, members), SmallRng::seed_from_u64(seed));
         members.ended_at = Time::ZERO;
         let seats = Vec::from_iter((0..LOOKOUTS).filter_map(|_| draw(&witnesses.set, &mut rng)));
-        Lot {
-            members,
-            lookouts: Read::new(now, witnesses.of_seats(&seats)),
-            seats,
-            lapse: None,
-            rng,
-        }
+        Lot { members, lookouts: Read::new(now, witnesses.of_seats(&seats)), seats }
     }
 
     pub fn is_of_epoch(&self, witnesses: &Panel) -> bool {
@@ -83,7 +68,8 @@ impl Lot {
     pub fn vouches(&self, now: Time, asker: &Asker) -> bool {
         let lately = now - 2 * POLL_EVERY;
         self.members.ended_at >= lately
-            && self.lapse.is_none()
+            && (self.voted_at() >= Some(self.lookouts.wanted)
+                || self.voted_at().is_some() && now - self.lookouts.wanted < VOTES_WITHIN)
             && self.members.is_answered(lately, asker)
             && self.members.word_since(now - STALE_AFTER, asker).is_some()
     }
@@ -105,22 +91,20 @@ impl Lot {
         }
     }
 
-    /// Notices lookouts that fail, and replaces them once the `witnesses` have been read.
-    pub fn review_lookouts(&mut self, now: Time, asker: &Asker, witnesses: &Read) {
-        let Lot { lookouts, seats, rng, .. } = self;
-        if now - lookouts.wanted >= VOTES_WITHIN || lookouts.has_abstainer() {
-            self.lapse.get_or_insert(Lapse { round: lookouts.wanted, noticed_at: now });
+    /// The latest time since which the lookouts of all seats but one have voted.
+    fn voted_at(&self) -> Option<Time> {
+        let mut times = Vec::from_iter(self.seats.iter().map(|seat| self.lookouts.voted_at(seat)));
+        times.sort_unstable();
+        *times.get(1)?
+    }
+
+    /// The members to poll now, each with the room that its answer needs.
+    pub fn poll_round(&mut self, now: Time, asker: &Asker) -> Vec<(PeerId, usize)> {
+        let mut due = self.members.poll_round(now, asker, false);
+        if self.voted_at() < Some(self.lookouts.wanted) {
+            due.extend(self.lookouts.poll_rest(now, asker, false));
         }
-        let Some(Lapse { round, noticed_at }) = self.lapse else { return };
-        let mut failed =
-            seats.iter_mut().filter(|seat| lookouts.voted_at(seat) < Some(round)).peekable();
-        if failed.peek().is_none() {
-            self.lapse = None;
-        } else if witnesses.word_since(noticed_at, asker).is_some() {
-            failed.for_each(|seat| *seat = draw(&witnesses.panel.set, rng).unwrap_or(*seat));
-            lookouts.set_panel(witnesses.panel.of_seats(seats));
-            (lookouts.wanted, self.lapse) = (now, None);
-        }
+        due
     }
 }
 

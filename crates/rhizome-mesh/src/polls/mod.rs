@@ -298,9 +298,6 @@ impl Polls {
         if let Some(lot) = self.lot.as_mut().filter(|lot| is_due(&lot.members)) {
             lot.want(now - LEEWAY);
         }
-        if let Some(lot) = &mut self.lot {
-            lot.review_lookouts(now, &self.asker, &self.witnesses);
-        }
         if is_due(&self.witnesses) && !self.goes_by_its_lot(now) {
             (self.witnesses.wanted, self.turn) = (now - LEEWAY, OWN_TURN);
         }
@@ -334,9 +331,7 @@ impl Polls {
         };
         let mut due = self.witnesses.poll_round(now, &self.asker, is_for_denial);
         if let Some(lot) = self.lot.as_mut().filter(|_| self.asker.is_settled) {
-            for read in lot.reads_mut() {
-                due.extend(read.poll_round(now, &self.asker, false));
-            }
+            due.extend(lot.poll_round(now, &self.asker));
         }
         let poll = |(member, room)| {
             // A pin that waits for this node must not poll in turn, or each would renew the other's wait.

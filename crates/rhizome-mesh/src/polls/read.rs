@@ -97,9 +97,25 @@ impl Read {
         asker: &Asker,
         is_for_denial: bool,
     ) -> Vec<(PeerId, usize)> {
-        let is_fit =
-            |answer: &Answer| answer.asked_at >= self.wanted && (answer.is_firm || !is_for_denial);
+        let is_fit = |answer: &Answer| self.is_fit(answer, is_for_denial);
         if now < self.send_at || self.is_enough(asker, &self.those(|voter| &voter.agreed, is_fit)) {
+            return Vec::new();
+        }
+        self.poll_rest(now, asker, is_for_denial)
+    }
+
+    fn is_fit(&self, answer: &Answer, is_for_denial: bool) -> bool {
+        answer.asked_at >= self.wanted && (answer.is_firm || !is_for_denial)
+    }
+
+    /// Like [`Self::poll_round`], however many agree.
+    pub fn poll_rest(
+        &mut self,
+        now: Time,
+        asker: &Asker,
+        is_for_denial: bool,
+    ) -> Vec<(PeerId, usize)> {
+        if now < self.send_at {
             return Vec::new();
         }
         let due = self.panel.members.iter().filter_map(|(member, key)| {
@@ -107,7 +123,8 @@ impl Read {
                 return (!asker.cut_off.contains(key)).then_some((*member, SPARE_ROOM));
             };
             let is_due = voter.latest.as_ref().is_none_or(|latest| {
-                !is_fit(latest) || !latest.is_vote && now - latest.asked_at >= ASK_AGAIN_AFTER
+                !self.is_fit(latest, is_for_denial)
+                    || !latest.is_vote && now - latest.asked_at >= ASK_AGAIN_AFTER
             });
             let needs =
                 voter.needs.max(if is_for_denial && voter.was_cut { MAX_SPAN_BYTES } else { 0 });
@@ -182,11 +199,6 @@ impl Read {
     /// Whether enough members have voted since then, whatever this node lacks.
     pub fn is_answered(&self, since: Time, asker: &Asker) -> bool {
         self.is_enough(asker, &self.those(|voter| &voter.latest, |vote| vote.asked_at >= since))
-    }
-
-    /// Whether some member's latest answer was no vote.
-    pub fn has_abstainer(&self) -> bool {
-        self.voters.values().filter_map(|voter| voter.latest.as_ref()).any(|answer| !answer.is_vote)
     }
 
     /// When a member was last asked and gave its vote, unless it has abstained since.
