@@ -38,6 +38,26 @@ Groups of 64 would fit an MTU of 1,500, and save three more checks, or 0.15 ms, 
 **Old blocks.** A flag in the header says that its manifests come in groups. Without it each manifest has its own signature, and a producer that sends such a block again signs them so, or its parity would not fit what others hold.
 Our first plan was a new header beside the old, with two parsers and evidence across them. But the old header already is a segment that is both first and last.
 
+**A fault of the first draft.** A manifest that differed in any byte from the known one was checked, as a sign of a dispute. But an honest producer may group its parity differently after a restart, and a relay could have replayed
+such a manifest for ever, with a job each time and no penalty. Now only other commitments count.
+
+### What it gained
+
+Simulated: 100 nodes, three blocks of 8 MiB, in pairs of one seed. Each cell has the mean before, and the change with its standard error. The two builds also differ by a few fixes to the control plane and by a count of datagrams.
+
+| | Seeds | CPU a block, ms | p50, ms | p99, ms | Received / block |
+|---|--:|---|---|---|---|
+| 30 % loss | 6 | 215, −16.4 ± 1.4 | 567, 0 ± 2 | 651, +5 ± 4 | 1.278, +0.005 ± 0.004 |
+| 20 % loss | 6 | 195, −16.0 ± 0.4 | 501, 0 ± 2 | 590, −6 ± 6 | 1.271, 0.000 ± 0.003 |
+| 30 % loss, a tenth polluters | 14 | 234, −15.8 ± 0.8 | 617, +4 ± 5 | 723, +5 ± 5 | 1.320, 0.000 ± 0.002 |
+
+The paths add 0.003 of a block to what a node receives, by arithmetic. The first six seeds with polluters all had a later p99, by 15 ms on average, and the next eight did not bear that out.
+[A thirteenth peer](bugs/k09-more-than-twelve-peers.md) showed in one of these 26 runs before, and in three after.
+
+Real nodes, side by side at 30 % loss with single datagrams, took 0.945, 0.977 and 0.958 of the CPU, or 8 to 18 ms less. Those were debug builds, with 8, 5 and 5 nodes on an overloaded host, and both sides of the first pair were late.
+
+Directories that 0.3.0 and the last build of format 7 had filled, with blocks of 1 byte to 8 MiB at MTUs of 1,280 and 1,500, were served whole to a node with an empty disk. The producer refused other bytes for its last old height.
+
 ## Segments
 
 A segment's header gives the length and the hash of the block **from its first byte to the segment's last**. So the last one names the block, and each says something about the bytes alone, however they were cut.
