@@ -28,6 +28,8 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [One rule for a timeout](timeouts.md) | current | |
 | [Asking for what is lacking](lacking.md) | current | |
 | [Feedback](feedback.md) | current | |
+| [When all are slow, nobody is to blame](blame.md) | current | |
+| [Datagrams](datagrams.md) | current | |
 | [Repair](repair.md) | partly superseded | [one rule for a timeout](timeouts.md), [asking for what is lacking](lacking.md), [twelve peers](twelve-peers.md) |
 | [Patience](patience.md) | history | [one rule for a timeout](timeouts.md) |
 | [Slow nodes](slow-nodes.md) | current | |
@@ -64,6 +66,10 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Generation and batch size](generation-and-batch-size.md) | current | |
 | [Curve arithmetic](curve-lanes.md) | partly superseded | [cheaper arithmetic](kernels.md), [three relays to a machine](stand-in.md) |
 | [Cheaper arithmetic](kernels.md) | current | |
+| [What is left in the arithmetic](arithmetic.md) | current | |
+| [Segments, and one signature for many manifests](segments.md) | current | |
+| [A piece's way from socket to socket](arena.md) | current | |
+| [Solve, then hash: a path not taken](solve-then-hash.md) | current | |
 
 ## What if peers or producers are hostile?
 
@@ -90,6 +96,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Epochs](epochs.md) | current | |
 | [The `genesis` line](genesis-line.md) | current | |
 | [Unconfirmed blocks](unconfirmed-blocks.md) | current | |
+| [Lookouts](lookouts.md) | current | |
 | [Skips](skips.md) | current | |
 | [Asking for names](inquiries.md) | current | |
 | [Keepers by stake](keepers-by-stake.md) | current | |
@@ -107,6 +114,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Three relays to a machine](stand-in.md) | partly superseded | [cheaper arithmetic](kernels.md), [one rule for a timeout](timeouts.md), [on crowded machines](crowding.md), [the packet thread](packet-thread.md) |
 | [The packet thread](packet-thread.md) | current | |
 | [On crowded machines](crowding.md) | current | |
+| [The packet thread on a beat](beat.md) | current | |
 | [Real hosts](real-hosts.md) | current | |
 | [The key of direct datagrams](direct-key.md) | current | |
 | [The API's token](api-token.md) | current | |
@@ -127,6 +135,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 |---|---|---|
 | [Components](components.md) | partly superseded | [one table of blocks](table.md) |
 | [One table of blocks](table.md) | current | |
+| [The mesh in two halves](halves.md) | current | |
 | [Hosts](hosts.md) | current | |
 | [Fewer mechanisms](fewer-mechanisms.md) | partly superseded | [one rule for a timeout](timeouts.md) |
 | [Small rules](small-rules.md) | current | |
@@ -159,4 +168,5 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 |---|---|---|
 | [Benchmarks before 0.2.0](benchmarks.md) | history | |
 | [Runs on many machines](machines.md) | history | [on crowded machines](crowding.md) |
+| [3,000 real nodes at full size](three-thousand.md) | history | |
 | [The audits](audits.md) | history | |

@@ -5,7 +5,7 @@ One file for each bug that was found in `767bc62` or since: how it showed, its c
 A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted, A answers, H hosts.
 Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching, T terms and quorums. Findings that are one bug share a file.
 
-## Open (19)
+## Open (17)
 
 | Bug | Found by |
 |---|---|
@@ -14,7 +14,6 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A crash before a ban is synced gives the peer another batch](crash-before-a-ban-is-synced.md) | outside review |
 | [E1. Relays without a host stop while too few keepers are up](e01-relays-stall-without-keepers.md) | the sixth edition of the fault mixes |
 | [A large block from a far holder takes over 3 s by hash](far-large-block-is-late-by-hash.md) | measuring the fix of [C21](c21-false-offers-hide-a-holder.md) |
-| [On a fast chain that skips heights, a returning node reports skipped heights as gaps](fast-sparse-chain-gives-needless-gaps.md) | the audit |
 | [On a fast chain a disk has a few more than 160 block files](files-outlast-their-pruning.md) | a tester |
 | [K7. The backlog after a pause or a crash is late](k07-backlog-after-a-pause-is-late.md) | outside review |
 | [K9. A node exchanges pieces of one block with more than twelve peers](k09-more-than-twelve-peers.md) | outside review |
@@ -25,11 +24,10 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [N9. A node that is never idle believes in random loss for ever](n09-random-loss-is-believed-for-ever.md) | outside review |
 | [N10. `lean` breaks when blocks are rare](n10-rare-blocks-break-lean.md) | outside review |
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
-| [A restarted node stays at two links among eight sound members](node-stays-at-two-links.md) | [the mixes of rosters](../roster-mixes.md), in three of 5,000 seeds |
 | [P1, the rest. A height that was never confirmed can be signed again after a lost disk](p01-unconfirmed-height-signed-again.md) | outside review |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (25)
+## Partly fixed (27)
 
 | Bug | Found by |
 |---|---|
@@ -38,6 +36,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [C21. Two hostile members hide a far holder from a search](c21-false-offers-hide-a-holder.md) | outside review |
 | [E2. A hostile producer's block that most neighbours hold keeps a node unready](e02-hostile-blocks-keep-a-node-unready.md) | the sixth edition of the fault mixes |
 | [F4. Requests for hashes that nobody has delay a block that a neighbour holds](f04-absent-hashes-delay-a-block.md) | a tester of fetching |
+| [On a fast chain that skips heights, a returning node reports skipped heights as gaps](fast-sparse-chain-gives-needless-gaps.md) | the audit |
 | [K5. `lean` breaks when delays wander](k05-wandering-delays-break-lean.md) | outside review |
 | [K8. A producer whose line is out tells nobody to wait](k08-cut-off-producer-is-not-busy.md) | outside review |
 | [K11. An honest producer is refused after a restart, and its block is late](k11-producer-is-refused-after-a-restart.md) | outside review |
@@ -49,6 +48,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [N6. `lean` breaks when the loss comes in partial bursts](n06-partial-bursts-break-lean.md) | outside review |
 | [N8, K10 and P11. Policers and narrow shared lines drop far more than a tenth](n08-policers-are-flooded.md) | outside review |
 | [O8. A follower gets 404 by hash for blocks that a reachable member holds](o08-follower-denies-a-block.md) | a tester of the operator's tools |
+| [One refusal beside absent witnesses lets a producer prune an unconfirmed block](one-refusal-ends-the-guard.md) | [a second reading](../second-reading-0.4.md) |
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
 | [R2, C23, P14. A node is ready, and says 404, while headers that its neighbours hold have not entered](r02-stale-position-is-ready.md) | a tester of the core |
 | [A delay that rises under load is taken for a queue, and blocks take up to 22 s](rising-delay-cuts-the-downlink.md) | a tester of the promises, and traced by a tester of the fix of [K5](k05-wandering-delays-break-lean.md) |
@@ -59,7 +59,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (248)
+## Fixed (254)
 
 | Bug | Found by |
 |---|---|
@@ -94,6 +94,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A block that is cancelled on its way to the disk can be denied, or stand in for another](cancel-while-storing-hides-a-block.md) | a tester of the core |
 | [The audit's `chores` raises a false alarm](chores-raises-a-false-alarm.md) | a tester |
 | [A compressed upload is signed as the block](compressed-upload-is-signed.md) | a tester |
+| [A cut around the witnesses' seats leaves nodes ready without a confirmed block](cut-around-the-seats.md) | [the audit](../../docs/audit.md), simulated |
 | [D1. After one write error, a request by hash gets 503 `disk` for good](d01-old-write-error-fails-a-fetch.md) | a tester of the store |
 | [D2. A node whose disk is full cannot start after the upgrade](d02-full-disk-stops-the-upgrade.md) | a tester of the store |
 | [D4. A start that fails forgets the clean stop, and the node then never starts](d04-failed-start-forgets-the-clean-stop.md) | a tester of the store |
@@ -132,6 +133,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [Retiring a producer that has its own witnesses gives two 201s at one height](heir-confirms-beside-the-retired-producer.md) | a tester of the operator's changes |
 | [One hidden witness swaps the whole jury](hidden-witness-swaps-the-jury.md) | a tester of the operator's changes |
 | [On a fast chain a holder evicts the block that it has just read for an asker](holder-evicts-what-it-has-just-read.md) | a test whose random draws had shifted |
+| [A producer throws out honest first hops that are short of CPU](honest-first-hops-thrown-out.md) | [the run of 3,000 real nodes](../three-thousand.md) |
 | [A PUT is signed although its If-Match fails](http-preconditions-and-host.md) | a comparison with the specifications |
 | [A producer that lists few of its pins confirms a block that the others can deny](hub-confirms-without-its-pins.md) | a tester of the core |
 | [The only public member denies a confirmed block after it has lost its disk](hub-polls-pins-that-are-no-witnesses.md) | a tester of the operator's changes |
@@ -157,6 +159,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A long window made a handover outlast "ready"](long-window-slows-a-handover.md) | a simulated change of stake among four witnesses that keep 4,096 blocks |
 | [An upgraded node that lost its epoch counted as sound](lost-epoch-counts-as-migrated.md) | reading the code |
 | [A lot from a roster that is not in office makes a node ready](lot-of-another-roster.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
+| [A lot keeps a node ready after a handover](lot-outlasts-its-epoch.md) | reading |
 | [M1. Valid pieces that never decode keep blocks from a node for good](m01-valid-pieces-never-decode.md) | outside review |
 | [M2. Asking for manifests takes the producer's uplink](m02-manifests-take-the-uplink.md) | outside review |
 | [M3, M4. A backlog of valid pieces holds up all other verification, and hides bad pieces](m03-two-neighbours-take-every-batch.md) | outside review |
@@ -173,6 +176,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [N12. After a deep dip a producer rations its honest neighbours](n12-dip-rations-honest-neighbours.md) | outside review |
 | [A producer drops its only honest neighbour, with a dead member for its replacement](neighbour-is-dropped-for-a-dead-one.md) | a tester of the operator's tools |
 | [A member that becomes a follower says ready on an island](new-follower-is-ready-on-an-island.md) | a tester of the operator's changes |
+| [A restarted node stays at two links among eight sound members](node-stays-at-two-links.md) | [the mixes of rosters](../roster-mixes.md), in three of 5,000 seeds |
 | [O1. A returning follower loses the oldest blocks that it missed](o01-returning-follower-loses-the-oldest.md) | a tester of the operator's tools |
 | [O2. After `max_block_size` is lowered, a wiped producer signs a confirmed height again](o02-smaller-blocks-hide-own-headers.md) | a tester of the operator's tools |
 | [O3. Rolling back to 0.2.0 strands the blocks that were stored since](o03-rollback-strands-blocks.md) | a tester of the operator's tools |
@@ -186,6 +190,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [O13. The Python client passes over heights if it has no cursor yet](o13-python-client-passes-over-heights.md) | a tester of the operator's tools and the clients |
 | [O14. A change of key draws a warning about the position, and an upgrade that needs one draws none](o14-warnings-about-the-position-mislead.md) | a tester of the operator's tools |
 | [O15. `publish` ignores `first_height`, one error is not JSON, and `bearer` is refused](o15-small-faults-of-publish-and-the-api.md) | a tester of the operator's tools |
+| [A producer's own block is delivered after its rival](own-block-follows-its-rival.md) | a model's reading |
 | [P1 = S1, C13. An honest producer gets a 201 for two blocks at one height](p01-two-confirmations-at-one-height.md) | outside review |
 | [P3. Nodes that are cut off together say ready, and deny confirmed blocks](p03-island-says-ready.md) | outside review |
 | [P4. With several producers and no position, a new node takes no block for 10 s](p04-trusted-producers-wait-ten-seconds.md) | outside review |
@@ -193,6 +198,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [P8 = K4. By hash, 404 for a block that is arriving, or after a pause](p08-by-hash-denies-a-block.md) | outside review |
 | [P13. One of several producers still signs after it has been cut off for 5 s](p13-cut-off-producer-still-signs.md) | outside review |
 | [A test of `cancel` fails now and then](padding-fails-a-test-of-cancel.md) | CI |
+| [A pin's rival makes a follower give up the confirmed block](pins-rival-outvotes-the-confirmed-block.md) | [a second reading](../second-reading-0.4.md) |
 | [The disk stories of `cut-off` fail now and then, because the polluter has nothing to relay](polluter-has-nothing-to-relay.md) | a developer |
 | [`rhizome publish` advises a height from a node that is not ready](publish-advises-a-stale-height.md) | a tester of the clients and connectors |
 | [The Python client ends in a traceback if an answer is cut within its headers](python-client-fails-on-a-cut-answer.md) | a tester of the clients and connectors |

@@ -1,6 +1,8 @@
 # On a fast chain that skips heights, a returning node reports skipped heights as gaps
 
-**Status:** fixed while most witnesses have the proof; open where half have lost their disks or were away. **Found by:** the audit.
+**Status:** partly fixed. **Found by:** the audit.
+
+It is open where half of the witnesses have lost their disks or were away.
 
 **How it showed.** Real processes: a sole producer signed every third height at 18 blocks a second, with up to four of ten nodes away. They reported 826 gaps for heights that had no block, where 0.3.0 reported one.
 A node that was paused for 6 s, or about 110 blocks, reported 83. One with an old or empty disk reported 30 to 90 at each return. No confirmed block was hidden.

@@ -1,6 +1,6 @@
 # One refusal beside absent witnesses lets a producer prune an unconfirmed block
 
-**Status:** fixed before its release. **Found by:** [a second reading](../second-reading-0.4.md).
+**Status:** partly fixed. **Found by:** [a second reading](../second-reading-0.4.md).
 
 **How it showed.** Two of seven witnesses were down, and a third declined a block. After 10 s the producer stopped guarding the block, and then pruned it, although the two would have confirmed it.
 A sole witness that was cut off with two declining nodes stopped guarding the only copies of a whole window.
