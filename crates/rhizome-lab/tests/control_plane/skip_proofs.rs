@@ -214,6 +214,7 @@ fn return_without_proofs(meanwhile: impl Fn(&mut Net)) -> (u64, Vec<(u64, u64)>)
     net.start(7);
     net.run(5000);
     chain(&mut net, (301..500).step_by(2), 50, &[]);
+    assert!(net.run_until(10_000, |net| net.nodes[7].disk.floor > pruned));
     (pruned, net.nodes[7].disk.gaps.clone())
 }
 
@@ -231,6 +232,20 @@ fn a_node_that_has_lost_its_proofs_reports_gaps_only_where_it_cannot_ask_again()
     assert_eq!(return_without_proofs(all_forget_but(4)), (44, Vec::new()));
     let forgotten = Vec::from_iter((2..=44).step_by(2).map(|height| (height, height)));
     assert_eq!(return_without_proofs(all_forget_but(1)), (44, forgotten));
+}
+
+/// Open: see `journal/bugs/fast-sparse-chain-gives-needless-gaps.md`.
+#[test]
+#[should_panic(expected = "gaps at skipped heights")]
+fn witnesses_that_lose_their_disks_in_turn_still_prove_pruned_skips() {
+    let (_, gaps) = return_without_proofs(|net| {
+        for node in 3..7 {
+            net.wipe(node);
+            net.start(node);
+            net.run(30_000);
+        }
+    });
+    assert_eq!(gaps, [], "gaps at skipped heights");
 }
 
 #[test]
