@@ -25,6 +25,7 @@ that has pruned the height cannot vouch for it. The witnesses go on pruning whil
 | Proofs on disk, from a third | 1,466 | 0 |
 
 A third always has an honest witness, and only liars under a sixth are promised to hide nothing. But three liars of eight then hide a confirmed block, and fail `a_lying_minority_hides_no_confirmed_block_under_a_rivals_skip`.
+Nor is it a whole cure: with `SEED=299663538` it gave 72 such gaps for 497 blocks.
 
 **Not tried.** A witness could copy the pruned proofs that it lacks from a majority, after an empty disk or an absence.
 
