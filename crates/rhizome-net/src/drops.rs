@@ -27,7 +27,8 @@ pub struct Drops {
 /// Reads a socket's [`Drops`] from any thread.
 #[derive(Debug)]
 pub struct DropMeter {
-    inode: String,
+    /// One for each of the socket's queues.
+    inodes: Vec<String>,
     /// The largest backlog since the last reading: its size in the high half, its mean run in the low.
     fullest: AtomicU64,
     total: Mutex<Drops>,
@@ -63,8 +64,12 @@ impl Backlog {
 }
 
 impl DropMeter {
-    pub(crate) fn new(inode: u64) -> DropMeter {
-        DropMeter { inode: inode.to_string(), fullest: AtomicU64::new(0), total: Mutex::default() }
+    pub(crate) fn new(inodes: &[u64]) -> DropMeter {
+        DropMeter {
+            inodes: inodes.iter().map(u64::to_string).collect(),
+            fullest: AtomicU64::new(0),
+            total: Mutex::default(),
+        }
     }
 
     /// `None` except on Linux. This reads a table of all the host's sockets, which is no work for the packet thread.
@@ -82,9 +87,12 @@ impl DropMeter {
     fn kernel_count(&self) -> Option<u32> {
         ["/proc/net/udp", "/proc/net/udp6"].into_iter().find_map(|table| {
             let table = fs::read_to_string(table).ok()?;
-            let row =
-                table.lines().find(|row| row.split_whitespace().nth(9) == Some(&self.inode))?;
-            row.split_whitespace().nth(12)?.parse().ok()
+            let counts = table.lines().filter_map(|row| {
+                let mut fields = row.split_whitespace();
+                fields.nth(9).filter(|inode| self.inodes.iter().any(|own| own == inode))?;
+                fields.nth(2)?.parse().ok()
+            });
+            counts.reduce(u32::wrapping_add)
         })
     }
 }

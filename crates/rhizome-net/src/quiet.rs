@@ -21,7 +21,7 @@ const CROWD: usize = 96;
 const WATCHED_FOR: Duration = Duration::from_secs(10);
 
 pub(crate) struct QuietQueue {
-    socket: UdpSocket,
+    pub socket: UdpSocket,
     state: UdpSocketState,
     slots: Vec<u8>,
     /// What has been read, and waits for earlier datagrams of the first socket.

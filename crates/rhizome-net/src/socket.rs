@@ -9,6 +9,7 @@ use std::time::Duration;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use rhizome_link::{Offload, Route, Sending};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::fstat;
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::net::{AddressFamily, SocketType, sockopt};
 use tracing::warn;
@@ -121,7 +122,7 @@ impl Socket {
             quiet: None,
             errors: ErrorQueue::new(&socket),
             backlog: Backlog::default(),
-            drops: Arc::new(DropMeter::new(rustix::fs::fstat(&socket)?.st_ino)),
+            drops: Arc::new(DropMeter::new(&[fstat(&socket)?.st_ino])),
             socket,
             max_segments: state.max_gso_segments(),
             state,
@@ -134,7 +135,9 @@ impl Socket {
     /// Keeps [quiet](rhizome_link::QUIET) packets from making the socket readable, so the owner must
     /// [receive](Self::receive) on its timers too. Only Linux can do that. After an error the socket works as before.
     pub fn add_quiet_queue(&mut self) -> io::Result<()> {
-        self.quiet = Some(QuietQueue::beside(&self.socket)?);
+        let quiet = QuietQueue::beside(&self.socket)?;
+        let inodes = [fstat(&self.socket)?.st_ino, fstat(&quiet.socket)?.st_ino];
+        (self.quiet, self.drops) = (Some(quiet), Arc::new(DropMeter::new(&inodes)));
         Ok(())
     }
 

@@ -58,6 +58,17 @@ fn a_flood_of_quiet_packets_is_read_whole_and_then_wakes_the_reader() {
 }
 
 #[test]
+fn what_the_quiet_queue_drops_is_counted() {
+    let (sender, mut receiver) = pair();
+    for _ in 0..10_000 {
+        sender.send(&[QUIET; 1400]).unwrap();
+    }
+    let read = read_all(&mut receiver).len() as u64;
+    assert!(read < 10_000);
+    assert_eq!(receiver.drops().read().unwrap().datagrams, 10_000 - read);
+}
+
+#[test]
 fn a_second_node_cannot_take_the_port() {
     let (_, receiver) = pair();
     let error = Socket::bind(receiver.address()).err().unwrap();

@@ -14,9 +14,6 @@ const COUNTS_SUSPENDS: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const COUNTS_SUSPENDS: ClockId = ClockId::Monotonic;
 
-/// A smaller step of the time of day is lost in a path's jitter.
-const LEAST_STEP: Duration = Duration::from_millis(1);
-
 #[derive(Clone, Copy)]
 pub(super) struct Clock {
     started: Duration,
@@ -34,24 +31,23 @@ impl Clock {
 }
 
 /// Turns the kernel's times of arrival, which are Unix times, into those of a [`Clock`].
+///
+/// The time of day may be set at any moment, and the thread may stall between reading the two clocks. So this keeps
+/// both clocks' readings of the last two turns. Of their dates the later counts, unless that lies in the future.
 #[derive(Default)]
-pub(super) struct Arrivals {
-    now: Time,
-    unix_time: Duration,
-    /// The time of day was set since the turn before, so a datagram's wait would come out wrong by as much.
-    was_set: bool,
-}
+pub(super) struct Arrivals([Option<(Time, Duration)>; 2]);
 
 impl Arrivals {
-    /// Call this in each turn, with both clocks' readings.
+    /// Call this in each turn.
     pub fn compare_clocks(&mut self, now: Time, unix_time: Duration) {
-        let was_set = unix_time.abs_diff(self.unix_time + (now - self.now)) > LEAST_STEP;
-        *self = Arrivals { now, unix_time, was_set };
+        self.0 = [Some((now, unix_time)), self.0[0]];
     }
 
-    pub fn date(&self, arrived: Option<Duration>) -> Time {
-        let arrived = arrived.filter(|_| !self.was_set).unwrap_or(self.unix_time);
-        self.now - self.unix_time.saturating_sub(arrived)
+    pub fn date(&self, arrived: Option<Duration>, read_at: Time) -> Time {
+        let dates = self.0.iter().flatten().filter_map(|&(at, unix_time)| {
+            Some(at + arrived?.saturating_sub(unix_time) - unix_time.saturating_sub(arrived?))
+        });
+        dates.filter(|&date| date <= read_at).max().unwrap_or(read_at)
     }
 }
 
@@ -70,16 +66,17 @@ mod tests {
     const SUSPENDED_S: u64 = 315_360_000;
 
     #[test]
-    fn a_step_of_the_time_of_day_dates_no_datagram_back() {
+    fn a_step_of_the_time_of_day_changes_no_date() {
         let (mut arrivals, ms) = (Arrivals::default(), Duration::from_millis);
         let mut date = |now, unix_time, arrived| {
             arrivals.compare_clocks(Time::ZERO + ms(now), ms(unix_time));
-            arrivals.date(Some(ms(arrived))) - Time::ZERO
+            arrivals.date(Some(ms(arrived)), Time::ZERO + ms(now)) - Time::ZERO
         };
         date(100, 5100, 5100);
         assert_eq!(date(200, 5200, 5170), ms(170));
-        assert_eq!(date(300, 5350, 5270), ms(300));
+        assert_eq!(date(300, 5350, 5270), ms(270));
         assert_eq!(date(400, 5450, 5420), ms(370));
+        assert_eq!(date(500, 1500, 5520), ms(470));
     }
 
     /// A time namespace adds to the kernel's clocks what a suspend would have added.

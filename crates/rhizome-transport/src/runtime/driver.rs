@@ -234,7 +234,7 @@ impl<H: Host> Driver<H> {
             more = self.socket.receive(|from, arrived, datagram| {
                 let read_at = *read_at.get_or_insert_with(|| self.clock.now());
                 datagrams += 1;
-                self.mesh.set_read_through(self.arrivals.date(arrived));
+                self.mesh.set_read_through(self.arrivals.date(arrived, read_at));
                 self.mesh.handle_datagram(read_at, from, datagram);
             });
             if !more || datagrams >= Allowance::BACKLOG {
