@@ -1,5 +1,7 @@
 # What the packet thread can save
 
+> **Partly superseded:** the thread now has [a tick, and a second socket for keepalives](beat.md).
+
 **Sockets, wake-ups and intake hold no large saving that is free.** Fewer turns cost about 2 ms of delay for each per cent of CPU, and save little on
 crowded cores, where the thread gathers already. So the rule for gathering stays as it was. A relay takes 0.91 of 0.2.0's CPU with IFMA and 0.85 with AVX2,
 mostly thanks to [the arithmetic](kernels.md), and **the aim of 0.7 is missed**.

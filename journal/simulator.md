@@ -68,6 +68,8 @@ cannot show a trapdoor forgery, or rows that are independent to the rank tracker
 
 ## What a node is charged
 
+> **Superseded:** the table is now [fitted account by account](beat.md#the-simulators-costs).
+
 `sim/costs.rs` has the one table. The curve, decoding, mixing, spares and hashing costs come from the codec's
 benchmark on a quiet core with IFMA. The disk's come from this machine: `fdatasync` took 0.4 ms for
 4 KiB, and writing and syncing 8 MiB took 9.0 ms, of which 4.3 ms was the write. **The costs of a
