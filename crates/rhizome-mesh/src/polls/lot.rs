@@ -83,7 +83,7 @@ impl Lot {
 
     /// Moves the lot's word up to that of the lookouts. It never goes back, so a liar can make no node unready.
     pub fn follow_lookouts(&mut self, now: Time, asker: &Asker) {
-        let voted_at = self.seats.iter().map(|seat| self.lookouts.voted_at(seat)).min().flatten();
+        let voted_at = self.voted_at();
         if voted_at > Some(self.members.ended_at)
             && let Some(as_of) = voted_at.min(self.lookouts.as_of(now, asker))
         {
