@@ -48,7 +48,7 @@ settles: 20 adverts a second to each of 12 neighbours make 480 a block.
 
 1. **Bundles.** The control frames that are due for one neighbour go in one datagram, which takes the place of a keepalive that is due. Two copies of a frame never share one, since they would be lost together.
 2. **Riders.** An advert in which no route or subscription has come or gone waits for the link's next control packet. That is feedback while a block flows, and otherwise the keepalive, within about 100 ms. So it needs no timer.
-3. **Shared sends.** Runs or manifests of one size for one neighbour go to the kernel in one call, if the uplink would send them one after the other anyway.
+3. **Shared sends.** Runs or manifests of one size for one neighbour go to the kernel in one call, if the uplink would send them one after the other anyway. At first [nothing capped such a send](bugs/joined-runs-outgrow-reassembly.md).
 
 Among 50 nodes, with five blocks:
 
@@ -59,7 +59,7 @@ Among 50 nodes, with five blocks:
 | **And 3** | 4 | | 2,149 | | 751, against 756 on those seeds |
 | 1 and 2, with one repeat fewer of urgent feedback, and only the first copy of a new route at once | 6 | 21,142 | 2,146 | 642 | 760 |
 
-Riders gain nothing without bundles, and bundles were not measured without riders. The third change saves only sends: 55 of manifests and 56 of pieces. Its build also had later work on the packet thread.
+Bundles and riders were measured only together. The third change saves only sends: 55 of manifests and 56 of pieces. Its build also had later work on the packet thread.
 
 ## What we did not take
 

@@ -378,13 +378,14 @@ impl<B: Backend> Multicast<B> {
     fn poll_sequel(&mut self, now: Time, unsealed: &Outgoing) -> Option<Outgoing> {
         let (slot, last) = self.served.take()?;
         let bytes = unsealed.wire_bytes(self.overlay.way(unsealed.peer)?.0.remote);
-        let next = self.out.uplink.peek_sequel(now, slot, last, bytes)?;
+        let datagrams = unsealed.frames.len() / unsealed.frame_len;
+        let next = self.out.uplink.peek_sequel(now, slot, last, (datagrams, bytes))?;
         let geometry = self.transfers.find_mut(last.block)?.block().geometry();
         if geometry.pieces(next.generation) != geometry.pieces(last.generation) {
             return None;
         }
         let next = self.out.uplink.pop_sequel(slot)?;
-        self.serve(now, slot, next, unsealed.frames.len() / unsealed.frame_len)
+        self.serve(now, slot, next, datagrams)
     }
 
     /// How far ahead of its pacer the uplink sends, so that the line has work until the next tick. That takes a

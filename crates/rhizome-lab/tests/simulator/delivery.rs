@@ -47,7 +47,7 @@ fn links_that_are_faster_than_the_checks_do_not_make_pieces_travel_twice() {
 }
 
 #[test]
-fn a_relay_takes_about_half_more_datagrams_than_it_must_at_most() {
+fn the_reported_datagrams_are_near_the_least_that_a_relay_needs() {
     let scenario = scenario("nodes = 16\nblocks = 4\nlinks.loss = 0.3");
     let run = play(&scenario, Arithmetic::Hollow, 1);
     let datagrams = assert_held(&scenario, &run, &["on-time"]).datagrams_per_block.unwrap();

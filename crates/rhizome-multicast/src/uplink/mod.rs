@@ -36,6 +36,9 @@ const NARROW_BURST: usize = 4 << 10;
 /// If there is none, its burst in milliseconds at the granted rate, so that a few generations at a time
 /// pass without delay.
 const WIDE_BURST_MS: u64 = 20;
+/// No run joins a send of this many datagrams, which is all that Linux takes in a call. On a path with a small MTU,
+/// the first fragments of a send all leave before the second ones, and a receiver keeps only twice as many.
+const FULL_SEND: usize = 64;
 
 /// Frames of one size for one neighbour, not yet sealed (encrypted) by the link.
 #[derive(Clone, Debug)]
@@ -255,17 +258,18 @@ impl Uplink {
         Some((slot, link.queue.pop()?))
     }
 
-    /// The burst that may share a send with the `last` one for a neighbour, of which `unsent_bytes` are yet to be
+    /// The burst that may share a send with the `last` one for a neighbour, whose datagrams and bytes are yet to be
     /// counted. That is one of the same live block which could go next anyway.
     pub fn peek_sequel(
         &self,
         now: Time,
         slot: Slot,
         last: Queued,
-        unsent_bytes: usize,
+        (unsent_datagrams, unsent_bytes): (usize, usize),
     ) -> Option<Queued> {
         let next = self.links.get(slot)?.queue.peek().filter(|next| next.block == last.block)?;
         if next.priority.is_background()
+            || unsent_datagrams >= FULL_SEND
             || self.pacer.available(now + self.lead) < unsent_bytes as i64
         {
             return None;
@@ -384,7 +388,7 @@ mod tests {
             Queued { priority: Priority::Manifest, block: BLOCK, generation: 9, datagrams: 1 };
         let follows = |own, others, last, unsent_bytes| {
             let uplink = uplink_with(&[(1, own), (0, others)]);
-            uplink.peek_sequel(at(100), 1, last, unsent_bytes).is_some()
+            uplink.peek_sequel(at(100), 1, last, (1, unsent_bytes)).is_some()
         };
         let (early, late) = (Priority::Live(1), Priority::Live(2));
         assert!(follows(early, late, last, 1500));
@@ -398,6 +402,15 @@ mod tests {
             1500
         ));
         assert!(!follows(Priority::Background(at(1)), Priority::Background(at(2)), last, 1500));
+    }
+
+    #[test]
+    fn no_run_joins_a_full_send_however_much_credit_the_pacer_has() {
+        let uplink = uplink_with(&[(0, Priority::Live(1))]);
+        let last =
+            Queued { priority: Priority::Live(0), block: BLOCK, generation: 9, datagrams: 1 };
+        let follows = |datagrams| uplink.peek_sequel(at(100), 0, last, (datagrams, 0)).is_some();
+        assert_eq!([63, 64].map(follows), [true, false]);
     }
 
     #[test]
