@@ -1,12 +1,16 @@
 //! Nodes that go by a lot and a few seats. The seats are public, so a cut can aim at them.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
-use rhizome_mesh::Schedule;
+use rhizome_link::DirectHead;
 use rhizome_mesh::wire::Frame;
+use rhizome_mesh::{Outgoing, PublicKey, Schedule, Time};
 
 use super::corrupt;
-use crate::net::{Net, identity, members, roster};
+use crate::net::{Meddler, Net, identity, members, roster};
 
 const COUNT: usize = 200;
 
@@ -47,4 +51,69 @@ fn a_witness_that_abstains_from_old_polls_makes_no_node_unready() {
     });
     let is_upset = net.run_until(12_000, |net| unready(net) > 0);
     assert!(!is_upset, "one liar has made {} nodes unready", unready(&net));
+}
+
+/// Who has sent a direct request to whom.
+#[derive(Default)]
+struct Requests(BTreeSet<(usize, usize)>);
+
+impl Meddler for Requests {
+    fn rewrite(&mut self, _: usize, _: &PublicKey, _: &mut Outgoing) -> bool {
+        true
+    }
+
+    fn carry(&mut self, at: Time, ends: (usize, usize), bytes: Vec<u8>) -> Option<(Time, Vec<u8>)> {
+        self.0.extend(DirectHead::parse(&bytes).filter(|head| !head.is_reply).map(|_| ends));
+        Some((at, bytes))
+    }
+}
+
+/// A lot and its lookouts have about 25 of the 64 witnesses. No regular read of all is due in this time.
+#[test]
+fn loss_does_not_make_nodes_read_all_the_witnesses() {
+    let (mut net, seated, plain) = with_drawn_seats();
+    net.nodes.iter_mut().for_each(|node| node.delay_ms = 20);
+    for loss in [0.0, 0.3] {
+        let requests = Rc::new(RefCell::new(Requests::default()));
+        net.loss = loss;
+        net.meddler = Some(Rc::<RefCell<Requests>>::clone(&requests));
+        net.run(6000);
+        let Requests(pairs) = requests.take();
+        let asked_by = |node| seated.iter().filter(|&&seat| pairs.contains(&(node, seat))).count();
+        let readers = plain.iter().filter(|&&node| asked_by(node) > 40).count();
+        assert!(
+            readers < plain.len() / 10,
+            "at a loss of {loss}, {readers} read all the witnesses"
+        );
+    }
+}
+
+/// Confirms a block behind a cut around 43 seats, and returns how many plain nodes outside stay ready.
+fn ready_outside_a_quorum(net: &mut Net, seated: &[usize], plain: &[usize]) -> usize {
+    let near = net.neighbours(0).into_iter().take(3);
+    near.chain([0]).chain(seated[..43].iter().copied()).for_each(|node| net.nodes[node].side = 1);
+    assert!(net.run_until(10_000, |net| net.is_ready(0)));
+    net.produce(1);
+    net.run(10);
+    assert!((0..3).any(|_| net.confirm(0, 1).is_safe()));
+    net.run(5000);
+    plain.iter().filter(|&&node| net.nodes[node].side == 0 && net.is_ready(node)).count()
+}
+
+#[test]
+fn an_outage_that_is_over_does_not_choose_the_lookouts() {
+    let (mut net, seated, plain) = with_drawn_seats();
+    for (side, ms) in [(1, 20_000), (0, 40_000)] {
+        seated[..30].iter().for_each(|&node| net.nodes[node].side = side);
+        net.run(ms);
+    }
+    assert_eq!(ready_outside_a_quorum(&mut net, &seated, &plain), 0, "ready without the block");
+}
+
+#[test]
+fn a_cut_that_grows_in_two_steps_leaves_nobody_outside_ready() {
+    let (mut net, seated, plain) = with_drawn_seats();
+    seated[..30].iter().for_each(|&node| net.nodes[node].side = 1);
+    net.run(20_000);
+    assert_eq!(ready_outside_a_quorum(&mut net, &seated, &plain), 0, "ready without the block");
 }
