@@ -16,4 +16,4 @@
 
 **Test.** `breaches::a_handover_of_few_witnesses_with_a_long_window_makes_no_node_unready`, and `survey::tests::a_long_sheet_comes_within_the_ration_over_a_long_round_trip`.
 
-**Cost.** The ration now sets the time: about 1 s for each 1,000 names beyond the first 900. The old witnesses' word lasts for 3 to 5 s, so a window of 4,096 may still make a node unready for a moment.
+**Cost.** The ration now sets the time: about 1 s for each 1,000 names beyond the first 900. The old witnesses' word lasts for 3 to 5 s. A node renews it when its roster changes, but with a window of 4,096, one that got the roster early may still be unready for a moment.

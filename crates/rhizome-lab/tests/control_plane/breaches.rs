@@ -420,7 +420,11 @@ fn one_witness_that_moves_to_an_abandoned_epoch_is_ready_again() {
     (0..4).for_each(|node| reload(&mut net, node, 1));
     net.run(30_000);
     reload(&mut net, 4, 1);
-    net.run(30);
+    let some_has_moved = |net: &mut Net| (0..7).any(|node| net.mesh(node).post().number == 1);
+    assert!((0..1000).any(|_| {
+        net.run(1);
+        some_has_moved(&mut net)
+    }));
     (0..5).for_each(|node| reload(&mut net, node, 0));
     net.run(60_000);
     assert!(

@@ -96,7 +96,12 @@ impl<B: Backend> Mesh<B> {
 
         self.inventories.handle_roster(&self.multicast.config);
         self.multicast.intake.set_roster(roster);
-        Ok(self.apply_roster(now))
+        let disowned = self.apply_roster(now);
+        if self.epochs.status().is_some_and(|epoch| epoch.is_changing) {
+            self.polls.renew(now);
+            self.send_polls(now);
+        }
+        Ok(disowned)
     }
 
     /// Bans the members that are cut off, and counts the blocks that the roster disowns.

@@ -127,7 +127,7 @@ impl<B: Backend> Mesh<B> {
         }
     }
 
-    fn send_polls(&mut self, now: Time) {
+    pub(super) fn send_polls(&mut self, now: Time) {
         for (member, poll) in self.polls.poll_round(now) {
             self.epochs.record_request(now, self.multicast.config.roster.member(member).key);
             self.multicast.ask(now, member, &Frame::Poll(poll));

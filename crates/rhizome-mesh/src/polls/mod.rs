@@ -180,6 +180,11 @@ impl Polls {
         self.asker.is_settled = true;
     }
 
+    /// Asks for new word, since the witnesses may soon give none for a while.
+    pub fn renew(&mut self, now: Time) {
+        (self.witnesses.wanted, self.turn) = (now, OWN_TURN);
+    }
+
     /// Makes the next polls fit for [`Self::is_absent`] since `now`.
     pub fn begin_denial(&mut self, now: Time) {
         self.deny(now, OWN_TURN);
