@@ -135,4 +135,12 @@ With one node a machine, one run of 12 blocks each, the last build had a p50 of 
 The first seven trial runs, one of them of 0.2.0, all broke `on-time` or `recovers`. One broke `cut-off` too, in a block played without the hold. A later trial broke `on-time` and `recovers` beside a process that held most of the memory.
 One was void, because it began before the last had ended.
 
-[The benchmarks](../docs/benchmarks.md#many-machines) have later runs of `ac2dcb1`, with 121 and 301 nodes. They too give 0.84 to 0.85 of 0.2.0's p99.
+These are later runs of `ac2dcb1`, with 121 and 301 nodes. They too give 0.84 to 0.85 of 0.2.0's p99.
+
+| Nodes | | p50 | p99 | Received | Broken |
+| --- | --- | --- | --- | --- | --- |
+| 121 | 0.2.0 | 932; 966; 897 | 1,225; 1,292; 1,197 | 1.35 to 1.37 | none; none; **`on-time`** and **`recovers`** |
+| 121 | `ac2dcb1` | 855; 857; 853 | 1,073; 1,033; 997 | 1.34 | none |
+| 301 | 0.2.0 | 1,017; 1,013; 1,008 | 1,254; 1,254; 1,241 | 1.44 | none; then twice **`on-time`** and **`recovers`** |
+| 301 | `ac2dcb1` | 898; 922; 890 | 1,071; 1,084; 1,041 | 1.37 to 1.38 | none; **`recovers`**, by 37 ms on one block; none |
+| 301 | `ac2dcb1`, one run of 60 blocks with kills and pauses | 879 | 1,115 | 1.39 | none |

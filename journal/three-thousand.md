@@ -26,3 +26,23 @@ from 2.6 to 5.4 times the block. The ten blocks after the four worst changes had
 
 One machine has no tunnel, and the simulator charges nothing for one. So neither can say what fewer datagrams, a cheaper node and a calmer producer gain together where the network's cost
 is by the datagram. Does the p99 fall to 0.7 of `9de79311`'s, with three relays on two cores? That needs about 100 machines, so that the trees are deep, and both builds in turns.
+
+**The answer is no: the p99 fell to 0.92.** 298 real nodes ran on 100 machines of the same kinds, six of them hostile, with 20 blocks a run. The rows are in the order of the runs.
+Each pair had the same places for its hostile nodes. The first run met cold memory, and the last had a profiler on four machines.
+
+| Build | p50 | p99 | Max, ms | Received / block | Most sent | Node's CPU, ms | Datagrams, out + in | Broken |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| `945eea52` | 880 | 1,178 | 1,370 | 1.30 | 2.54 | 240 | 13,405 + 8,660 | |
+| `9de79311` | 972 | 1,344 | 2,769 | 1.38 | 2.73 | 271 | 14,593 + 9,337 | `on-time`, `recovers` |
+| `945eea52` | 875 | 1,122 | 1,683 | 1.30 | 2.56 | 234 | 13,599 + 8,648 | `on-time`, `recovers` |
+| `9de79311` | 950 | 1,179 | 1,614 | 1.38 | 2.83 | 260 | 14,496 + 9,280 | |
+| `945eea52` | 875 | 1,109 | 1,248 | 1.31 | 2.65 | 232 | 13,251 + 8,696 | |
+| `9de79311` | 952 | 1,181 | 1,325 | 1.39 | 2.66 | 261 | 15,197 + 9,421 | |
+| `945eea52` | 866 | 1,060 | 1,305 | 1.30 | 2.50 | 228 | 13,090 + 8,624 | |
+
+The new build was `efc5e6b6` with the one line of `945eea52`. In its broken run, two nodes of one machine were late on two blocks. In each run the host took a third to a half of some machine's time.
+
+- The node's CPU fell to 0.89, its datagrams to 0.92, and the tunnel's process from 574 to 520 ms a machine. The p50 fell to 0.92, so time still follows the machine's work.
+- The old producer never sent over 2.9 times the block here. So 300 nodes do not show the second cause, and say little of its cure.
+- On one fast machine the packet threads spent 58 % of their time in our code, and 38 % in the kernel. The tunnel and its kernel workers took nine tenths as much as they did.
+- A relay sends 700 to 1,200 datagrams more than 30 % loss and what it receives would explain. We did not find out where those go.
