@@ -8,6 +8,7 @@
 |---|--:|--:|--:|--:|
 | `9de79311` | 1,345 | **2,406** | 1,297 | 1,250 |
 | With the epochs | 1,476, and **1,523** in Oceania | **1,630** | 1,290 | 1,181 |
+| `945eea52` | on time | **2,166** | **1,922** | 1,204 |
 
 The test played only the first seed, so it had passed by luck.
 
@@ -15,4 +16,4 @@ The test played only the first seed, so it had passed by luck.
 
 **Fix.** None.
 
-**Test.** `unexpected_producers_are_on_time_*` in `crates/rhizome-lab/tests/attacks.rs` is unchanged, and expected to fail. The test beside it holds that seed to its other promises, and to 1.5 s over all nodes.
+**Test.** `unexpected_producers_are_on_time_*` in `crates/rhizome-lab/tests/attacks.rs` plays up to eight seeds, and is expected to fail. The test beside it holds the first seed to its other promises, and to 1.5 s over all nodes.

@@ -15,6 +15,6 @@ Simulated, `on-time` holds on 20 seeds of 20. Real processes were not tried.
 **Cost.** `on-time` ranks above `stable` and `polite`, and they pay. Two neighbours that lie can have a slower mesh sent a block every 1.8 s, which took five before. No test plays that. And slow relays no longer slow the
 chain, so they fall behind it: their slowest delivery takes 15 to 23 s, where it took 8 to 9. `polite` breaks on 8 of 12 fresh seeds, and did on none.
 
-**Still open.** With only one neighbour on a good line, all nodes are still late. Since the epochs, `on-time` breaks on seed 16, at 3,025 ms, and holds on the others up to 46. We did not trace it.
-0.3.0 held on all of those and on seed 16, so it is either a rare draw or a new fault. That seed has an expected failure of its own. `lean` breaks at the good nodes on 10 of the 12 fresh seeds, and did on 7. On the first seed they receive 1.67 times the block, and did 1.48. `stable` breaks as before, since nobody is told to wait.
+**Still open.** With only one neighbour on a good line, all nodes are still late. `on-time` breaks on about one seed in fifty: on seed 16 of 46 with the epochs, at 3,025 ms, and once the draws had shifted on seed 26 of 48, at 1,603. We did not trace it.
+0.3.0 held on all 46, so it is either a rare draw or a new fault. An expected failure plays further seeds until one breaks. `lean` breaks at the good nodes on 10 of the 12 fresh seeds, and did on 7. On the first seed they receive 1.67 times the block, and did 1.48. `stable` breaks as before, since nobody is told to wait.
 Give the producer neighbours on good lines. `good_nodes_among_a_majority_of_slow_relays_are_lean` is expected to fail.

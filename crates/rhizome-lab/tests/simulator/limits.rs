@@ -41,18 +41,15 @@ fn a_tcp_flow_on_the_producers_line_does_not_wear_its_rate_down() {
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
 fn a_majority_of_slow_relays_does_not_make_the_others_late() {
-    let files = [file("slow-majority")];
-    assert_never_broken("on-time", on_many_seeds(&files).filter(|run| run.seed != LATE_SEED));
+    assert_kept("on-time", &["slow-majority"]);
 }
 
-/// The one of those seeds on which the others are late. See `journal/bugs/n04-slow-relays-make-others-late.md`.
-const LATE_SEED: u64 = 16;
-
+/// The others are late on about one seed in fifty. See `journal/bugs/n04-slow-relays-make-others-late.md`.
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
 #[should_panic(expected = "broke on-time")]
-fn nor_do_slow_relays_make_the_others_late_on_that_seed() {
-    assert_never_broken("on-time", [Scenario { seed: LATE_SEED, ..file("slow-majority") }]);
+fn nor_do_slow_relays_make_the_others_late_on_any_further_seed() {
+    assert_never_broken("on-time", on_seeds_up_to(200, file("slow-majority")).skip(17));
 }
 
 #[test]
