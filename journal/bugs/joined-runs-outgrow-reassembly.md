@@ -1,5 +1,7 @@
 # Joined runs outgrew a receiver's room for fragments
 
+**Status:** fixed. **Found by:** a second reader.
+
 **How it showed.** A second reader found it in the code, before any release. No run was made to show it.
 
 **Cause.** Runs for one neighbour were joined into one send while the pacer had credit, which is about 215 datagrams at 300 Mbit/s. On a path with a small MTU,
