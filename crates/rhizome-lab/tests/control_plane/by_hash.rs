@@ -90,6 +90,11 @@ fn a_node_denies_only_the_blocks_for_which_it_could_ask_the_whole_mesh() {
 /// The holder, two hops away, misses the first flood of each query.
 #[test]
 fn a_short_outage_of_the_holder_does_not_hide_its_blocks() {
+    // The waits move the requests against the nodes' timers.
+    (6000..6100).step_by(5).for_each(assert_found_despite_an_outage);
+}
+
+fn assert_found_despite_an_outage(wait_ms: u64) {
     let mut all = members(5, 1);
     all[4].address = MemberAddress::default();
     let mut net = Net::new(5, roster(all, Schedule::Any));
@@ -98,7 +103,7 @@ fn a_short_outage_of_the_holder_does_not_hide_its_blocks() {
     (net.nodes[2].config.pins, net.nodes[4].config.pins) = (vec![pin(4)], vec![pin(2)]);
     net.start_all();
     chain(&mut net, 1..=32, 700, &[]);
-    net.run(6000);
+    net.run(wait_ms);
     for index in 0..16 {
         let (now, name) = (net.now, net.signed[index].name());
         net.mesh(4).fetch(now, name);

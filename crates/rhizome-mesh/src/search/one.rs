@@ -89,6 +89,8 @@ pub(super) struct Search {
     held: Option<SignedHeader>,
 
     flood: Option<Flood>,
+    /// When another node's flood last came.
+    flooded_at: Time,
     query_at: Time,
     queries_left: u8,
 
@@ -124,6 +126,7 @@ impl Search {
             lookup: Lookup::NotYet,
             held: None,
             flood: None,
+            flooded_at: now,
             query_at: now,
             queries_left: 0,
             askers: SlotSet::default(),
@@ -272,6 +275,7 @@ impl Search {
         }
         if flood.is_some() {
             (self.flood, self.queries_left, self.used_at) = (flood, REPEATS, now);
+            self.flooded_at = now;
         }
     }
 
@@ -285,6 +289,11 @@ impl Search {
     ) {
         if now < self.query_at {
             return;
+        }
+        // Copies are left over while this node holds the block. Neighbours that have forgotten the flood would
+        // charge its asker again for one.
+        if now - self.flooded_at >= KEPT_FOR {
+            self.queries_left = 0;
         }
         if let Some(wait) = self.own.as_mut().filter(|wait| wait.has_turn()) {
             if !wait.is_flooding(now) && self.lookup != Lookup::Done {
