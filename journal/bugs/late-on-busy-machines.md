@@ -11,9 +11,11 @@ A rule that goes by the measured rate gained nothing on a quiet machine, and was
 **Fix.** None. The cures for [a starved node](starved-node-falls-behind.md) do not help here: on a sixth of a core each, the p99 of eight simulated seeds is 1,603 to 1,887 ms, and was 1,570 to 1,823.
 A block costs each node 182 ms of CPU time, which is 1.1 s at that share. With feedback half as often the p99 was 1,538 to 1,773 ms, so all eight were still late.
 
-**Test.** `nodes_that_share_their_cores_are_on_time` in `crates/rhizome-lab/tests/simulator/limits.rs`.
+At `945eea52` the limit has moved. A simulated block costs 155 ms, by [costs that were fitted anew](../beat.md#the-simulators-costs). On a sixth of a core the p99 of eight seeds is 1,304 to 1,393 ms.
+On a seventh, four seeds have 1,532 to 1,592, and on an eighth 1,762 to 1,827. An eighth is still more than a node uses on average.
+
+**Test.** In `crates/rhizome-lab/tests/simulator/limits.rs`, `nodes_that_share_their_cores_are_on_time` gives each node a sixth, and passes. `nodes_with_an_eighth_of_a_core_each_are_on_time` is expected to fail.
 
 **Cost.** None.
 
-**Still open.** Nodes that share cores deliver late. Give each node the cores that [the guide](../../docs/operating.md) asks for. The kernels have been made
-cheaper. That test is expected to fail.
+**Still open.** Nodes that share cores deliver late. Give each node the cores that [the guide](../../docs/operating.md) asks for.

@@ -176,9 +176,18 @@ fn overloaded_lines_carry_four_fifths_of_what_they_can_through_partial_bursts() 
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke on-time")]
 fn nodes_that_share_their_cores_are_on_time() {
     assert_kept("on-time", &["shared-cores"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke on-time")]
+fn nodes_with_an_eighth_of_a_core_each_are_on_time() {
+    assert_never_broken(
+        "on-time",
+        on_many_seeds(&[Scenario { nodes: 16, ..file("shared-cores") }]),
+    );
 }
 
 #[test]
