@@ -16,6 +16,9 @@ const ETHERNET: usize = 1500;
 /// A size is given up after this many probes in a row. At 30 % loss each way, with two copies of
 /// the answer, that happens by chance with probability (1 - 0.7 * 0.91)^16 < 10^-7.
 const CONFIRM_PROBES: u8 = 16;
+/// After this many, the other probes go together. Each round waits for a new echo, and a narrowed path loses every
+/// piece meanwhile.
+const SINGLE_PROBES: u8 = 11;
 /// How often a search tries each size. A miss costs only one [`STEP`], until the next search.
 const SEARCH_ROUNDS: u8 = 6;
 /// Routes change, so the size in use is confirmed again after this long...
@@ -98,11 +101,13 @@ impl MtuDiscovery {
         let worn = self.unanswered == 0 && self.packets_since_confirmed >= CONFIRM_EVERY_PACKETS;
         let confirming = self.mtu > BASE && (now >= self.confirm_at || worn);
         if confirming && self.unanswered < CONFIRM_PROBES {
-            self.unanswered += 1;
+            let copies =
+                if self.unanswered < SINGLE_PROBES { 1 } else { CONFIRM_PROBES - SINGLE_PROBES };
+            self.unanswered += copies;
             // The first probe is nearly always enough, and the last decides: both are waited for.
             let waits = matches!(self.unanswered, 1 | CONFIRM_PROBES);
             self.confirm_at = if waits { now + rtt } else { now };
-            return vec![self.mtu];
+            return vec![self.mtu; copies.into()];
         }
         if confirming {
             *self = MtuDiscovery { mtu: BASE, ..MtuDiscovery::new(self.ceiling) };

@@ -257,3 +257,15 @@ fn a_path_that_was_narrow_for_a_day_is_found_wide_again() {
     let forged = net.nodes[1].endpoint.counters().dropped(Dropped::Forged);
     assert_eq!((net.stats(0, 1).path.mtu, forged), (1500, 0));
 }
+
+#[test]
+fn a_narrowed_path_is_noticed_as_soon_whatever_the_phase_of_the_two_ends_ticks() {
+    let is_late = |&seed: &u64| {
+        let mut net = Net::star(2, ms(40), 0.0, seed);
+        net.run(ms(2000));
+        net.nodes[0].mtu = 1400;
+        (0..2).for_each(|_| _ = delivered(&mut net));
+        delivered(&mut net) < 1.0
+    };
+    assert_eq!(Vec::from_iter((1..=200).filter(is_late)), []);
+}
