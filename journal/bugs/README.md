@@ -59,7 +59,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (254)
+## Fixed (258)
 
 | Bug | Found by |
 |---|---|
@@ -95,6 +95,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [The audit's `chores` raises a false alarm](chores-raises-a-false-alarm.md) | a tester |
 | [A compressed upload is signed as the block](compressed-upload-is-signed.md) | a tester |
 | [A cut around the witnesses' seats leaves nodes ready without a confirmed block](cut-around-the-seats.md) | [the audit](../../docs/audit.md), simulated |
+| [Loss and cuts wear out a node's lookouts](cut-in-two-steps.md) | reading, then simulated with 200 members |
 | [D1. After one write error, a request by hash gets 503 `disk` for good](d01-old-write-error-fails-a-fetch.md) | a tester of the store |
 | [D2. A node whose disk is full cannot start after the upgrade](d02-full-disk-stops-the-upgrade.md) | a tester of the store |
 | [D4. A start that fails forgets the clean stop, and the node then never starts](d04-failed-start-forgets-the-clean-stop.md) | a tester of the store |
@@ -140,6 +141,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [`init` lets producers take each other's heights, and entries get no salt](init-gives-no-turns.md) | reading |
 | [An island denies the blocks of a later term that has another jury](island-denies-the-next-terms-blocks.md) | a tester of the operator's changes |
 | [Under jitter and bursts, an uplink stays a fifth above its line](jitter-hides-an-overshoot.md) | a developer, when `scenarios/bursty-loss.toml` came to break `polite` on its own seed |
+| [Joined runs outgrew a receiver's room for fragments](joined-runs-outgrow-reassembly.md) | a second reader |
 | [A request whose JSON body stalls keeps its connection for ever](json-body-has-no-timeout.md) | a tester of the clients and connectors |
 | [K1 = C14. Two false receipts lose a confirmed block](k01-false-receipts-lose-a-block.md) | outside review |
 | [K12 and N11. The lab reported breaches that were its own](k12-lab-raises-false-alarms.md) | outside review |
@@ -174,6 +176,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [N3. One TCP flow beside the producer wears its rate down](n03-tcp-flow-wears-the-rate-down.md) | outside review |
 | [N7. With one neighbour the producer sends all its reserve parity](n07-sole-neighbour-gets-all-parity.md) | outside review |
 | [N12. After a deep dip a producer rations its honest neighbours](n12-dip-rations-honest-neighbours.md) | outside review |
+| [A path that narrows was noticed only after a second](narrowed-path-noticed-late.md) | a test, once the timing of idle links had shifted |
 | [A producer drops its only honest neighbour, with a dead member for its replacement](neighbour-is-dropped-for-a-dead-one.md) | a tester of the operator's tools |
 | [A member that becomes a follower says ready on an island](new-follower-is-ready-on-an-island.md) | a tester of the operator's changes |
 | [A restarted node stays at two links among eight sound members](node-stays-at-two-links.md) | [the mixes of rosters](../roster-mixes.md), in three of 5,000 seeds |
@@ -211,6 +214,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [R7. `cancel` does nothing if the header is not listed yet](r07-cancel-before-the-header.md) | a tester of the core |
 | [R8. A node whose neighbours keep more blocks deadlocks with its host](r08-full-node-deadlocks-with-its-host.md) | a tester of the core |
 | [A node is ready before it has stored a rival](ready-before-the-rival-is-stored.md) | review. Simulated, and with real nodes on a failing disk |
+| [A relay revived a flood that was over, at its asker's expense](relay-revives-a-flood.md) | the test below, once other work had shifted the nodes' timers |
 | [A damaged block is not repaired on a full disk](repair-needs-room.md) | a developer. That the first fix fell short was found by a tester of the link and the store |
 | [Two sides of a partition that have different blocks for a height never tell their clients](rivals-after-a-partition-are-silent.md) | a developer |
 | [A roster disowns confirmed blocks with only a warning](roster-disowns-blocks.md) | a tester of the operator's tools |
