@@ -1,6 +1,6 @@
 # A piece's way from socket to socket
 
-**A piece is no longer allocated, a run is mixed straight into its frames, and batches go by the run and are fuller. That saves far less than the 50 ms of 189 that we aimed at.**
+**A piece is no longer allocated, a run is mixed straight into its frames, and batches go by the run and are fuller. We estimate that at 10 ms of a relay's 189, and had aimed at 50.**
 Most of what a profile calls allocating and copying is the first touch of cold memory, and that wait moves to whoever touches it next.
 
 All figures are from one virtual Zen 5 with 32 cores, which other work kept full. They are real unless they say that they are simulated.
@@ -35,7 +35,23 @@ compared each part with those that had not changed.
 
 ## What was kept
 
-RESULTS
+These are the benchmark's ms a block, as means of five rounds with all five builds at once. The machine was full, and each build's slowest round took 1.6 to 1.8 times its fastest.
+
+| Step | Receiving | Batches and verdicts | Sending | Together |
+|---|--:|--:|--:|--:|
+| Before | 41.9 | 11.3 | 48.1 | 101 |
+| 1. Rows used again; mixing from a chunk's bytes into the frames; sealing without a copy | 38.0 | 18.1 | 40.7 | 97 |
+| Other work, above all [the tick](beat.md), which changed the traffic | 34.8 | 19.1 | 35.5 | 89 |
+| 2. Batches and verdicts by the run | 35.1 | 18.3 | 37.5 | 91 |
+| 3. Rows shared with the decoder; one buffer for all runs; one parse; fuller checks; and more of others' work | 34.4 | 8.2 | 33.2 | **76** |
+
+- **Step 1 alone gained nothing** in three earlier pairs. Rows had lost their reference count, so each decode copied them until step 3.
+- **Step 2 is within the noise**, and left the digest as it was. Step 1 has no such proof, since the protocol's number changed between its two builds. Its count of checks is the same, and a test compares its pieces with
+  the older arithmetic at every width.
+- A surplus piece with small coefficients is now cleared from the chunk's bytes. We did not time that apart.
+
+So these steps take about a fifth off a piece's way, or 7 of its 35 ms. That is scaled from the benchmark: no real nodes ran side by side with only these steps between them.
+Decoding rose from 34 to 43 ms in the third row, with the same decoder. We did not find out why, and profiles of real relays do not show it.
 
 **Fuller checks.** A check's cost is mostly fixed, and a sender may have only 20 pieces in it, so the rest of each run led a check of its own. Now fewer than 20 wait for the next tick,
 and mostly join another sender's. These are checks a block among 100 simulated nodes, for one seed:
@@ -66,3 +82,11 @@ Argued from the profile, and not built:
   Every other entry into the mesh would have to flush the run first. So pieces are still counted one by one, and become runs where a batch is made.
 - **Dropping surplus pieces unseen.** A peer could then send bad ones as surplus for ever, which `cut-off` forbids.
 - **Sealing a run in one call.** Half of AES-GCM's time is the library's set-up for each packet. It has no call for many, and we will not write a cipher of our own.
+
+## What is left
+
+A piece's way still takes about three times its roofline, mostly in waiting for memory. We would try next:
+
+1. One scratch for mixing and decoding, and a generation's first runs mixed from the decoder's own lines. Loading a chunk again is half of mixing.
+2. Adding each piece to the check's weighted sum as it is unpacked, which saves a cold pass over the rows.
+3. The rows in one slab on a huge page, in case the pool's wait is for page tables.
