@@ -61,6 +61,20 @@ Among 50 nodes, with five blocks:
 
 Bundles and riders were measured only together. The third change saves only sends: 55 of manifests and 56 of pieces. Its build also had later work on the packet thread.
 
+## Against the aim of 20,000
+
+**It is missed.** These runs have 300 nodes on the measured map, ten blocks and one seed each, at `efc5e6b6`. So they include the tick, the new rules of blame and the refitted costs.
+
+| | Sent | Received | Both | p99, ms | The mean node's pieces, sent | Its other datagrams | Its sends |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| The target | 12,326 | 8,551 | 20,877 | 673 | 10,460 | 1,848 | 2,740 |
+| With 0.2 of a core each | 12,150 | 8,420 | 20,570 | 1,368 | 10,179 | 1,918 | 2,638 |
+
+Among 300 real nodes, `945eea52` had 22,100 and 0.3.0 had 24,100.
+
+What is left, in datagrams sent: 1,400 pieces beyond the least, 420 direct datagrams and probes, and 200 copies of manifests. Pieces took 1,016 sends in the first run, against 584 among 50 nodes in
+the earlier build. We have not found out why.
+
 ## What we did not take
 
 **Fewer copies of feedback.** The last row above saves 136 datagrams and costs 17 ms, so those copies do buy time. A period of 25 ms for 17 saved 129 datagrams of 21,963 at the same p99 (eight seeds).
