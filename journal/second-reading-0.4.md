@@ -54,7 +54,7 @@ Another model reader went through what landed after the table above, by reading.
 |---|---|
 | The checker's excuse for `busy` without a quorum now covers old turns, and other producers' blocks that came while the producer was alone. Mixes 131536 and 300740 had failed without that. | The first form was wider than the node's rule. It now counts only blocks that the producer had, and ends once a quorum has been in reach. |
 | `processes/disowning.rs` no longer expects a start to refuse. | Deliberate. A test of the warning that took its place came later. |
-| `audit/offices.py` had its round trips cut from 280 to 70 ms, and stopped asking that all be ready at one instant, after runs on a starved machine. | **Eased, and still to be restored.** |
+| `audit/offices.py` had its round trips cut from 280 to 70 ms, and stopped asking that all be ready at one instant, after runs on a starved machine. | Was eased. Both are restored. |
 | A producer gives up an unconfirmed block if one witness declines it while two of seven are down for 10 s. | Weaker than "until it cannot be confirmed". The witnesses' page now says so. |
 | One survey takes 44 of a sender's 48 questions a second, and pages that are not full reach the limit near 8,000 names. | Open. It can slow a handover, or close heights in a very long window. |
 | A pin's fetched rival counts as its vote for a follower. | [Fixed](bugs/pins-rival-outvotes-the-confirmed-block.md). The follower delivered the losing block. |
@@ -62,3 +62,30 @@ Another model reader went through what landed after the table above, by reading.
 
 Two long simulations failed after that reading, and no second reader has seen what was done. Each keeps its failing run, with its limit, as an expected failure:
 [borrowed trees](bugs/borrowed-trees-beside-sinkholes-are-late.md), and seed 16 of [slow relays](bugs/n04-slow-relays-make-others-late.md).
+
+## The new data path, and the quorum fixes before it
+
+The audit's checker, a model that wrote none of these changes, read every line that was removed from a test since `6785ae70`. No rule of the lab's checker lost a line.
+
+| Test | Change | Verdict | Reason |
+|---|---|---|---|
+| `a_block_that_only_absent_witnesses_could_confirm_*` | Four tests replace it. | Stricter on keeping a block; **weaker on going on** | The old one asserted a release that the documents forbade. The four hold the guard for 150 s, and end it in three ways. None asks that a producer go on beside a witness that never returns. |
+| Roster mix 304 | Unchanged, and now a stall. | **A regression**, and stated | See below. |
+| `a_node_that_has_lost_its_proofs_*`, `a_node_that_returns_denies_only_*` | They expect no gap, and a 404, where the witnesses remember their proofs. | Stricter | The old outcome is still asserted where those have lost `skips`. |
+| `a_node_that_returns_to_a_fast_sparse_chain_*`, both tests of `worst_cases/lookouts.rs` | No longer expected to fail. | Stricter | Their bodies are the same. |
+| The mixes' liars | They also claim proofs. | Stricter | No draw was added. |
+| `one_witness_that_moves_to_an_abandoned_epoch_*` | The roster is reverted at the first move, and not after 30 ms. | As strict | The time only set the scene. It still asserts that exactly one has moved, and all that it did of that one. |
+| `a_relay_takes_about_half_more_datagrams_*`, new and renamed | After a failure, the limit of 14,000 sent is on the mean node, and not on the median relay. | **Weaker** | It is no fault test. The median was over that, and nothing bounds it now. |
+| `a_step_of_the_time_of_day_*`, new and renamed | It expects the true date, and has a step back too. | Stricter | |
+| `each_type_has_its_methods_in_the_file_that_defines_it` | Deleted. | **Gone** | A rule of style, which the split of `Mesh` breaks. |
+| Fuzz worlds and `tamper.rs` | They split bundles, and send some. | As strict | The network of `control_plane` makes no bundles, so only the simulator and real nodes send those. |
+| `fuzz/frame.rs`, the codec's tests, the store's formats | More forms, widths and edge values. | Stricter | |
+| Unit tests that followed the split of the mesh, dummy manifests, vectors and versions | | Mechanical | |
+
+**Could any design avoid the stall of mix 304?** Yes. A producer cannot tell a witness that is gone from one that will return, but it need not.
+It could keep the guarded block beside its window and go on, up to some number of such blocks. Or it could release a block that over half of the weight has stored, since its client never had a 201.
+What no design has is all three of a bounded disk, every such block kept, and progress for ever. Today one silent witness of six and one honest rival stop a producer.
+`worst_cases/guard.rs` has that as an expected failure, and shows that each of the three documented cures works.
+
+The same folder has the reader's other attempts. Three liars of eight hid no confirmed block under a rival's pruned skip, and in 150 drawn races no own block followed its rival.
+[A cut around the seats](bugs/cut-around-the-seats.md) did give a false "ready", and is fixed.
