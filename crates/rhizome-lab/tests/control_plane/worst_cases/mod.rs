@@ -1,6 +1,7 @@
 //! Cuts, lies and races that aim at the weakest point of a quorum's rule.
 
 mod guard;
+mod handover;
 mod lookouts;
 mod pruned_skips;
 mod races;
