@@ -5,7 +5,7 @@ of what a sound first hop is spreading, and convicts only one that both loses ge
 That saves traffic and keeps the neighbours. **It hardly shortens a delivery on machines that are full**, where the time is the CPU's.
 
 This amends [the reserve](reserve.md), [trust](trust.md) and [redundancy](redundancy.md). All figures are simulated, without payloads, on the measured cities: 8 MiB every 2 s, at 300 Mbit/s and 30 % loss.
-Except in the last section, the costs are those of 0.3.0. Each figure is one run, and gaps of under 40 ms are noise.
+Except among 300 nodes, the costs are those of 0.3.0. Each figure is one run, and gaps of under 40 ms are noise.
 
 ## The problem
 
@@ -83,6 +83,20 @@ Fifty nodes with cores to spare, five blocks, two seeds. One build played both s
 | A fifth of all are withholders, sinkholes and turncoats | 910; 942 | 871; 942 |
 
 Among 24 nodes with a polluter at 20 % loss, the mean of twelve seeds was 693 ms and 1.333 times the block before, and 694 and 1.335 after.
+
+## Three hundred crowded nodes
+
+**The aim of a p99 of 1,100 ms is missed, and that of at most three blocks sent is met.** Each node has a fifth of a core, 2 % are hostile, and there are 20 blocks. This is `945eea52`, with the cheaper data path and the costs fitted again,
+so the gain is not these rules' alone. 0.3.0 had 1,761 ms and 4.35, on another seed.
+
+| Seed | p50, ms | p99 | Most sent, in blocks | Pieces relayed | CPU a block, ms |
+|---|--:|--:|--:|--:|--:|
+| 4301 | 1,148 | 1,352 | 2.23 | 10,050 | 189 |
+| 4302 | 1,238 | 1,386 | 2.73 | 10,160 | 189 |
+| 4303 | 1,157 | 1,322 | 2.39 | 10,070 | 189 |
+| 4304 | 1,275 | 1,478 | 2.70 | 10,160 | 192 |
+
+The last broke `on-time`. On a fifth of a core, 189 ms of work take 945. Each run replaced about 300 neighbours in all, and we did not count how many of those were hostile.
 
 ## Not done
 
