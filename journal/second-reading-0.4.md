@@ -65,7 +65,7 @@ Two long simulations failed after that reading, and no second reader has seen wh
 
 ## The new data path, and the quorum fixes before it
 
-The audit's checker, a model that wrote none of these changes, read every line that was removed from a test since `6785ae70`. No rule of the lab's checker lost a line.
+The audit's checker, a model that wrote none of these changes, read every line that was removed from a test from `6785ae70` to `54551e2d`. No rule of the lab's checker lost a line.
 
 | Test | Change | Verdict | Reason |
 |---|---|---|---|
@@ -78,6 +78,11 @@ The audit's checker, a model that wrote none of these changes, read every line t
 | `a_relay_takes_about_half_more_datagrams_*`, new and renamed | After a failure, the limit of 14,000 sent is on the mean node, and not on the median relay. | **Weaker** | It is no fault test. The median was over that, and nothing bounds it now. |
 | `a_step_of_the_time_of_day_*`, new and renamed | It expects the true date, and has a step back too. | Stricter | |
 | `each_type_has_its_methods_in_the_file_that_defines_it` | Deleted. | **Gone** | A rule of style, which the split of `Mesh` breaks. |
+| `no_kind_of_attacker_does_harm_in_the_long_run` | After a failure, it excuses a hostile thirteenth peer for two attackers. | **Weaker; not accepted** | It is a fault test, it was not wrong, and the cause was not traced. The excuse is narrow, costs only traffic, and has an expected failure. |
+| The stored baseline | Recorded anew after it reported regressions. | **Weaker** | Over 216 runs the p50 rose by 2.3 % and the p99 by 3.0 %, both beyond the limit. Two runs newly break `neighbours`. The simulator's costs were refitted too. |
+| `nor_do_slow_relays_*`, `unexpected_producers_are_on_time_*` | These expected failures play more seeds. | As strict | They match the breach's words, and seed 16 is back in the passing test. |
+| `nodes_that_share_their_cores_are_on_time` | Now passes. An eighth of a core is expected to fail. | Stricter | The gain rests on refitted costs. |
+| `a_short_outage_of_the_holder_*` | Twenty phases, the old one among them. | Stricter | The node was fixed. |
 | Fuzz worlds and `tamper.rs` | They split bundles, and send some. | As strict | The network of `control_plane` makes no bundles, so only the simulator and real nodes send those. |
 | `fuzz/frame.rs`, the codec's tests, the store's formats | More forms, widths and edge values. | Stricter | |
 | Unit tests that followed the split of the mesh, dummy manifests, vectors and versions | | Mechanical | |

@@ -1,5 +1,6 @@
 //! Cuts, lies and races that aim at the weakest point of a quorum's rule.
 
+mod fetched_rivals;
 mod guard;
 mod handover;
 mod lookouts;
