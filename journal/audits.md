@@ -19,7 +19,7 @@ It added `offices.py` and `stakes.py`. No build with epochs gave two 201s, a fal
 
 **The first runs starved.** At a load of 150 to 400, a node's packet thread waited for a core for 81 s of 88, links timed out, and eight of nine runs missed their 60 s to resume, on 0.3.0 too. The ninth was stopped.
 After the first four, round trips were cut from 280 to 70 ms at most, and members no longer had to be ready at the same instant. That did not help, and nor did `nice`, which only orders the jobs of one session.
-With two cores for a programme, the same limit held. Pauses and three rounds were added afterwards. Ten stories of `lists.py` and `positions.py` also failed at that load, and passed unchanged at half of it, on a later build.
+Both have since been restored. With two cores for a programme, the same limit held. Pauses and three rounds were added afterwards. Ten stories of `lists.py` and `positions.py` also failed at that load, and passed unchanged at half of it, on a later build.
 
 These stories assumed what the epochs changed:
 
