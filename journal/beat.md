@@ -118,3 +118,9 @@ At `88d286b3`, in ms a block. 0.3.0 took 311, and is charged 202.
 A producer's signing, committing and parity were not measured, and keep their figures.
 
 Three earlier runs sampled a fixed 10 s, and gave totals of 158, 154 and 233. A devnet that has fallen behind does not do five blocks in that time, so a profile now covers the whole run.
+
+## The stored baseline
+
+The baseline of 216 simulated runs was recorded again at `945eea52`, and **it is slower**: the p50 by 11.9 ± 0.9 ms, and the p99 by 19.9 ± 2.8 ms, or 3 %. The bytes are level.
+By the trials above the tick explains about 12 ms of the target's 19 at p50, and [fuller batches](arena.md) about 5. The new costs' share was not measured.
+Crowded real machines [gained 8 %](three-thousand.md) from all the changes together. A tick only for nodes that wait for a core was not tried.

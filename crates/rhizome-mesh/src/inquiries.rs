@@ -105,7 +105,7 @@ impl Inquiries {
     }
 
     /// Gives the blocks to search for, of those that another survey has shown to be needed. Each height comes with its
-    /// names, the most likely first.
+    /// names, the most likely first. That one may take the listed header's place, since a witness lists no rival as held.
     pub fn seek(
         &mut self,
         now: Time,
@@ -118,7 +118,7 @@ impl Inquiries {
                 .filter(|inquiry| inquiry.is_due(now))?;
             let hash = *hashes.get(inquiry.failures as usize % hashes.len().max(1))?;
             let name = BlockName { height, hash };
-            inquiry.sought = table.aim_at(name, false).then_some(hash);
+            inquiry.sought = table.aim_at(name, hash == hashes[0]).then_some(hash);
             inquiry.sought.map(|_| name)
         };
         named.into_iter().filter_map(begin).take(MAX_SOUGHT.saturating_sub(busy)).collect()

@@ -51,9 +51,7 @@ fn new_witnesses_make_no_node_ready_without_a_block_of_the_epoch_before() {
     assert_not_ready_without_the_block(false);
 }
 
-/// Open: see `journal/bugs/heirs-hold-only-a-rival.md`.
 #[test]
-#[should_panic(expected = "it is ready without the block")]
 fn nor_do_those_that_heard_a_loser_first() {
     assert_not_ready_without_the_block(true);
 }
