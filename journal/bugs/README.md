@@ -27,7 +27,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [P1, the rest. A height that was never confirmed can be signed again after a lost disk](p01-unconfirmed-height-signed-again.md) | outside review |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (27)
+## Partly fixed (29)
 
 | Bug | Found by |
 |---|---|
@@ -37,6 +37,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [E2. A hostile producer's block that most neighbours hold keeps a node unready](e02-hostile-blocks-keep-a-node-unready.md) | the sixth edition of the fault mixes |
 | [F4. Requests for hashes that nobody has delay a block that a neighbour holds](f04-absent-hashes-delay-a-block.md) | a tester of fetching |
 | [On a fast chain that skips heights, a returning node reports skipped heights as gaps](fast-sparse-chain-gives-needless-gaps.md) | the audit |
+| [After a handover, a node is ready without a confirmed block that had a rival](heirs-hold-only-a-rival.md) | [the audit](../../docs/audit.md), on real processes |
 | [K5. `lean` breaks when delays wander](k05-wandering-delays-break-lean.md) | outside review |
 | [K8. A producer whose line is out tells nobody to wait](k08-cut-off-producer-is-not-busy.md) | outside review |
 | [K11. An honest producer is refused after a restart, and its block is late](k11-producer-is-refused-after-a-restart.md) | outside review |
@@ -52,6 +53,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
 | [R2, C23, P14. A node is ready, and says 404, while headers that its neighbours hold have not entered](r02-stale-position-is-ready.md) | a tester of the core |
 | [A delay that rises under load is taken for a queue, and blocks take up to 22 s](rising-delay-cuts-the-downlink.md) | a tester of the promises, and traced by a tester of the fix of [K5](k05-wandering-delays-break-lean.md) |
+| [A node whose cores are wholly used misses blocks until the load ends](starved-node-falls-behind.md) | a developer, when a test came to fail on its own seed |
 | [T17. With two producers, a node that is far behind never learns the position](t17-node-never-learns-the-position.md) | a tester of the core |
 | [T22. A producer behind a closed NAT confirms nothing if a third of its witnesses are behind one too](t22-closed-nats-stop-confirmations.md) | a tester of the promises |
 | [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
@@ -59,7 +61,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (258)
+## Fixed (257)
 
 | Bug | Found by |
 |---|---|
@@ -243,7 +245,6 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [Four stalled uploads make every other `PUT` `busy`](stalled-uploads-take-all-room.md) | a tester |
 | [With two witnesses, a producer and its standby both get a 201 at one height](standby-and-producer-share-two-witnesses.md) | a tester of the operator's changes |
 | [A mesh that is short of cores does not tell its publisher to wait](starved-mesh-never-says-busy.md) | a developer, once [the checker](k13-checker-passes-breaches.md) judged `stable` for cores |
-| [A node whose cores are wholly used misses blocks until the load ends](starved-node-falls-behind.md) | a developer, when a test came to fail on its own seed |
 | [`status` of a new network blames lost links](status-blames-lost-links.md) | a tester of the operator's tools |
 | [`status` says "ready and healthy" while 201s have stopped](status-hides-absent-witnesses.md) | a tester who replaced validators |
 | [T1. Two producers both get a 201 at one height](t01-two-producers-confirm-one-height.md) | a tester of the core |

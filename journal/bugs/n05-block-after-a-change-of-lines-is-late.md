@@ -21,3 +21,4 @@ times too fast. After a slow time, paths stay marked as narrow. The audit's case
 [the checker](k13-checker-passes-breaches.md) still gives 6 s of grace after a heal. Not judging the downlink while senders are congested gained only 30 ms.
 
 Since the epochs, the fall to 200 Mbit/s is on time on seeds 22 to 120, at up to 1,489 ms in those that were read. Nothing was fixed, so that is chance. The second test has lost its expected failure, and plays 19 of those seeds.
+At `54551e2d` seed 13 takes 1,539 ms, so the first test is expected to fail.

@@ -1,6 +1,6 @@
 # A node whose cores are wholly used misses blocks until the load ends
 
-**Status:** fixed. **Found by:** a developer, when a test came to fail on its own seed.
+**Status:** partly fixed. **Found by:** a developer, when a test came to fail on its own seed.
 
 **How it showed.** Simulated, twelve nodes on 0.4 cores each need 5.5 s for a block, and get one after another. On seed 1 one node had three blocks only after 58 to 76 s, when the load had ended. The p99 is over 22 s on 4 seeds of 16, and was on 3 of 16 at `4af0e06`, with 28 s at worst.
 
@@ -54,3 +54,7 @@ The tests are `a_node_that_is_starved_most_of_the_time_*` in `crates/rhizome-mes
 and `the_delays_of_a_starved_host_*` and both of `a_starved_host_*` in `crates/rhizome-mesh/src/congestion/tests.rs`.
 
 The cost is that a node which stays starved learns its uplink's rate only from blocks, and does not learn that its delays have begun to wander. None of this was measured on real processes.
+
+## Open again
+
+With the tick and the new costs, all 16 seeds held at `efc5e6b6`. Some small fixes later, one has a p99 of 25.5 s. The cause is not traced, and the test is expected to fail.

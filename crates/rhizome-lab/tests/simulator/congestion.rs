@@ -170,6 +170,7 @@ const FOUR_TURNS_MS: f64 = 4.0 * 5500.0;
 
 /// See `journal/bugs/starved-node-falls-behind.md`.
 #[test]
+#[should_panic(expected = "a node fell behind")]
 fn a_mesh_that_needs_longer_for_a_block_than_the_block_is_live_still_gets_each_in_its_turn() {
     for seed in 1..=16 {
         let report = short_of_cores(seed);

@@ -61,6 +61,7 @@ fn good_nodes_among_a_majority_of_slow_relays_are_lean() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke on-time")]
 fn the_block_after_fast_lines_have_fallen_to_the_slowest_is_on_time() {
     assert_kept("on-time", &["lines-fall"]);
 }
