@@ -10,6 +10,6 @@ So they stored the block only as a rival, and took office. A poll's answer lists
 
 **Fix.** The block that most of the sources hold now takes the listed header's place.
 
-**Still open, by reading.** A new witness may already have a rival alone at that height, if its host fetched one by hash. It then lists nothing there. No test shows that.
+**Still open.** A new witness may already have a rival alone at that height, if its host fetched one by hash. It then lists nothing there. `worst_cases/fetched_rivals.rs` shows that, and is expected to fail.
 
 **Test.** `nor_do_those_that_heard_a_loser_first` in `crates/rhizome-lab/tests/control_plane/worst_cases/handover.rs`, which failed before.

@@ -57,4 +57,4 @@ The cost is that a node which stays starved learns its uplink's rate only from b
 
 ## Open again
 
-With the tick and the new costs, all 16 seeds held at `efc5e6b6`. Some small fixes later, one has a p99 of 25.5 s. The cause is not traced, and the test is expected to fail.
+With the tick and the new costs, all 16 seeds held at `efc5e6b6`. Some small fixes later, seed 9 has a p99 of 25.5 s. The others take 12 to 15 s, as before. The cause is not traced, and the test is expected to fail.
