@@ -65,7 +65,7 @@ Two long simulations failed after that reading, and no second reader has seen wh
 
 ## The new data path, and the quorum fixes before it
 
-The audit's checker, a model that wrote none of these changes, read every line that was removed from a test from `6785ae70` to `54551e2d`. No rule of the lab's checker lost a line.
+The audit's checker, a model that wrote none of these changes, read every line that was removed from a test from `6785ae70` to `49dd3219`. No rule of the lab's checker lost a line.
 
 | Test | Change | Verdict | Reason |
 |---|---|---|---|
@@ -79,6 +79,7 @@ The audit's checker, a model that wrote none of these changes, read every line t
 | `a_step_of_the_time_of_day_*`, new and renamed | It expects the true date, and has a step back too. | Stricter | |
 | `each_type_has_its_methods_in_the_file_that_defines_it` | Deleted. | **Gone** | A rule of style, which the split of `Mesh` breaks. |
 | `no_kind_of_attacker_does_harm_in_the_long_run` | After a failure, it excuses a hostile thirteenth peer for two attackers. | **Weaker; not accepted** | It is a fault test, it was not wrong, and the cause was not traced. The excuse is narrow, costs only traffic, and has an expected failure. |
+| `a_mesh_that_needs_longer_for_a_block_*`, `the_block_after_fast_lines_have_fallen_*` | They began to fail, and are now expected to. | **Regressions**, and stated | Their limits and seeds stand, but the node was not fixed. Neither guards its other seeds any longer. |
 | The stored baseline | Recorded anew after it reported regressions. | **Weaker** | Over 216 runs the p50 rose by 2.3 % and the p99 by 3.0 %, both beyond the limit. Two runs newly break `neighbours`. The simulator's costs were refitted too. |
 | `nor_do_slow_relays_*`, `unexpected_producers_are_on_time_*` | These expected failures play more seeds. | As strict | They match the breach's words, and seed 16 is back in the passing test. |
 | `nodes_that_share_their_cores_are_on_time` | Now passes. An eighth of a core is expected to fail. | Stricter | The gain rests on refitted costs. |
