@@ -95,3 +95,5 @@ What no design has is all three of a bounded disk, every such block kept, and pr
 
 The same folder has the reader's other attempts. Three liars of eight hid no confirmed block under a rival's pruned skip, and in 150 drawn races no own block followed its rival.
 [A cut around the seats](bugs/cut-around-the-seats.md) did give a false "ready", and is fixed.
+
+The excuse in `long_attacks.rs` was then removed. The two runs that have [too many peers](bugs/k09-more-than-twelve-peers.md) became expected failures, which no second reader has seen.

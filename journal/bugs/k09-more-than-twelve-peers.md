@@ -15,8 +15,8 @@ the claim. In draw 400397 the claim was true: a node that had restarted 0.4 s be
 The run of `whoever_takes_far_more_than_its_share_is_shed` and `a_polluter_that_moves_on_is_no_thirteenth_peer` once showed it too. It has ceased to by chance, and
 both tests now pass with no excuse. `no_hostile_neighbour_is_a_thirteenth_peer`, beside the first test, plays seeds until one shows it with a hostile peer.
 With its four polluters among 18 nodes, 3 of 21 seeds do. In `hostile-around-victim.toml`, of which an earlier test played one seed, 1 of 16 does.
-`a_block_that_never_completes_has_twelve_peers_too` is expected to fail for the `framer` and the `trapdoor-forger`. Their long runs show the bug again since the tick and the new manifests, which was not traced.
-So `no_kind_of_attacker_does_harm_in_the_long_run` excuses a hostile thirteenth peer for those two, and nothing else.
+At `54551e2d` two more runs show too many peers: the `framer`'s long run, with 14 that are all honest, and `showcase.toml`, with 13. Neither was traced, so this cause is an inference.
+They are the expected failures `nor_does_a_framer` and `nor_does_the_showcase`, with their workloads, seeds and limits unchanged. Any other breach still fails them.
 
 **Cost.** None.
 
