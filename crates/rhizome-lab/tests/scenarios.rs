@@ -272,3 +272,41 @@ fn a_groups_stake_reaches_the_plan_and_its_records() {
     });
     assert_eq!(Vec::from_iter(staked), [(1, 40), (2, 40), (3, 0)]);
 }
+
+/// The figures are of the validator lists in `github.com/qkniep/alpenglow`, commit `98fa4f8`: the largest share, how
+/// many hold a third, two thirds and 90 %, and the shares of the top 2 %, 10 % and half of the seats.
+#[test]
+fn the_shapes_of_stake_are_within_six_percent_of_the_chains_own() {
+    for (name, nodes, measured) in [
+        ("solana", 954, [0.033, 20.0, 88.0, 364.0, 0.33, 0.68, 0.94]),
+        ("sui", 106, [0.029, 16.0, 42.0, 79.0, 0.06, 0.26, 0.77]),
+    ] {
+        let plan = plan(&format!("nodes = {nodes}\nstakes = '{name}'")).unwrap();
+        let mut stakes = Vec::from_iter(plan.nodes.iter().map(|node| node.stake as f64));
+        stakes.sort_by(|a, b| b.total_cmp(a));
+        let top = |seats: usize| stakes[..seats].iter().sum::<f64>() / stakes.iter().sum::<f64>();
+        let holders = |share| (1..nodes).find(|&seats| top(seats) >= share).unwrap() as f64;
+        let shares = [2, 10, 50].map(|percent| top((nodes * percent + 50) / 100));
+        let fitted = [&[top(1)][..], &[1.0 / 3.0, 2.0 / 3.0, 0.9].map(holders), &shares].concat();
+        for (fitted, measured) in fitted.into_iter().zip(measured) {
+            assert!((fitted / measured - 1.0).abs() < 0.06, "{name}: {fitted} for {measured}");
+        }
+    }
+}
+
+#[test]
+fn the_cheapest_seats_turn_hostile_whatever_their_groups() {
+    let plan = plan(
+        "nodes = 100\nstakes = 'solana'\nhostile = 0.5\nhostile_among = 'cheapest'
+        group = [{ fraction = 0.6, uplink_mbit = 100 }, { count = 1, stake = 0, observer = true }]",
+    );
+    let nodes = plan.unwrap().nodes;
+    let stakes = |is_wanted: fn(&Role) -> bool| {
+        nodes[1..].iter().filter(move |node| is_wanted(&node.role)).map(|node| node.stake)
+    };
+    let hostile = stakes(Role::is_hostile);
+    assert_eq!(hostile.clone().count(), 50);
+    assert!(hostile.clone().max() < stakes(|role| *role == Role::Honest).min());
+    assert!(hostile.sum::<u64>() * 15 < nodes.iter().map(|node| node.stake).sum());
+    assert_eq!(Vec::from_iter(stakes(|role| *role == Role::Observer)), [0]);
+}

@@ -28,6 +28,7 @@ mod readiness;
 mod recovers;
 mod right_bytes;
 mod stable;
+mod stake;
 mod watermark;
 mod witnesses;
 
@@ -94,6 +95,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
         blocks: history.blocks.len(),
         detail: detail::gather(&history, &owed, &latency_ms),
         latency_ms,
+        two_thirds_of_stake_ms: stake::two_thirds_ms(&history, &owed),
         slowest: slowest.map(|delivery| (delivery.height, delivery.node)),
         explained: None,
         missing,

@@ -84,7 +84,7 @@ fn could_take_office(history: &History, (id, node): (NodeId, &Node), by: u64) ->
     lost_at == 0 || meetings(history, lost_at).filter(|window| window.start <= by).any(has_sources)
 }
 
-fn stake_of(node: &Node) -> u128 {
+pub(super) fn stake_of(node: &Node) -> u128 {
     if node.is_unlisted { 0 } else { node.stake.unwrap_or(1).into() }
 }
 

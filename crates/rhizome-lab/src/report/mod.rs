@@ -39,6 +39,8 @@ pub struct Report {
     pub blocks: usize,
     /// From publish to delivery.
     pub latency_ms: Latency,
+    /// Over the blocks, the time until honest members with two thirds of all the stake had delivered.
+    pub two_thirds_of_stake_ms: Option<Spread>,
     /// The height and node of the slowest delivery among those that broke `recovers`, or else
     /// `on-time`, or else among all.
     pub slowest: Option<(u64, NodeId)>,
@@ -322,6 +324,7 @@ impl Report {
             "hostile": self.hostile,
             "blocks": self.blocks,
             "latency_ms": latency,
+            "two_thirds_of_stake_ms": spread(self.two_thirds_of_stake_ms),
             "missing": self.missing,
             "received_ratio": spread(self.received_ratio),
             "sent_ratio": spread(self.sent_ratio),

@@ -37,6 +37,7 @@ impl Display for Report {
                 latency.by_block.len() - BLOCKS_LISTED
             )?;
         }
+        row(f, "to two thirds of the stake", self.two_thirds_of_stake_ms, 0)?;
         row(f, "received / block size", self.received_ratio, 3)?;
         row(f, "sent / block size", self.sent_ratio, 3)?;
         row(f, "CPU a block, ms", self.cpu_ms_per_block, 0)?;

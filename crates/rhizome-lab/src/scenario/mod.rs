@@ -5,6 +5,7 @@ mod lines;
 mod options;
 mod place;
 mod resolve;
+mod stakes;
 mod timeline;
 
 use std::path::PathBuf;
@@ -16,6 +17,7 @@ use serde::Deserialize;
 
 pub use self::lines::{Bottleneck, Told};
 pub use self::options::Options;
+pub use self::stakes::{HostileAmong, Stakes};
 use crate::hostile::Kind;
 use crate::map::MapError;
 use crate::network::{Change, FlowKind};
@@ -87,8 +89,12 @@ pub struct Scenario {
     pub block_intervals_s: Vec<f64>,
     /// The producer of each block, if they do not take turns. The list repeats.
     pub block_producers: Vec<NodeId>,
-    /// The share of hostile nodes outside any group, rounded up.
+    /// The shape of the nodes' stakes; by default each has 1.
+    pub stakes: Option<Stakes>,
+    /// The share of hostile nodes, rounded up, besides those of hostile groups.
     pub hostile: f64,
+    /// The seats that they take.
+    pub hostile_among: HostileAmong,
     /// Their behaviours, dealt in turn. By default the lab mixes all that it has.
     pub hostile_kinds: Vec<String>,
     /// The selection of nodes whose clients ask by hash for the blocks of a disputed height.
@@ -135,7 +141,9 @@ impl Default for Scenario {
             block_sizes: vec![8 << 20],
             block_intervals_s: vec![2.0],
             block_producers: Vec::new(),
+            stakes: None,
             hostile: 0.0,
+            hostile_among: HostileAmong::Ungrouped,
             hostile_kinds: Vec::new(),
             askers: "all".into(),
             links: Change::default(),
@@ -181,7 +189,7 @@ pub struct Group {
     pub cores: Option<f64>,
     /// How much longer than on a good disk each of their syncs takes.
     pub sync_ms: Option<f64>,
-    /// The stake of each in the roster; by default 1.
+    /// The stake of each in the roster, in place of what `stakes` gives them.
     pub stake: Option<u64>,
     /// Makes them hostile, with this behaviour.
     pub hostile: Option<String>,

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
-use rand::{Rng, RngExt};
+use rand::{Rng, RngExt, SeedableRng};
 use rhizome_mesh::Standing;
 
 use super::lines::buffer;
 use super::timeline::seconds;
-use super::{Group, Scenario, ScenarioError, Told, invalid, within};
+use super::{Group, HostileAmong, Scenario, ScenarioError, Told, invalid, within};
 use crate::hostile::{Behaviour, Kind};
 use crate::map::{Map, same_name};
 use crate::network::Bottleneck;
@@ -72,10 +73,17 @@ impl<'a> Placement<'a> {
         if let Some(city) = &scenario.producer_city {
             placement.nodes[0].city = placement.city(city)?;
         }
+        if let Some(stakes) = scenario.stakes {
+            // Stakes have their own draws, so a seed gives the same groups with and without them.
+            let rng = &mut Xoshiro256PlusPlus::seed_from_u64(!scenario.seed);
+            let stakes = stakes.deal(scenario.nodes, scenario.producers, rng);
+            for (node, stake) in placement.nodes.iter_mut().zip(stakes) {
+                node.stake = stake;
+            }
+        }
         let groups = scenario.groups.iter().map(|group| placement.add_group(group, rng));
         let groups: Vec<_> = groups.collect::<Result<_, _>>()?;
-        let mut hostile: Vec<_> = placement.ungrouped.iter().copied().collect();
-        hostile.shuffle(rng);
+        let hostile = placement.hostile_seats(scenario.hostile_among, rng);
         let count = within(
             "the number of hostile nodes",
             placement.share(scenario.hostile)?,
@@ -174,6 +182,24 @@ impl<'a> Placement<'a> {
             }
             Some(_) => return Err(unknown()),
         })
+    }
+
+    /// The seats that an attacker would take, in order.
+    fn hostile_seats(&self, among: HostileAmong, rng: &mut impl Rng) -> Vec<NodeId> {
+        let node = |id: NodeId| &self.nodes[id as usize];
+        let is_open = |id: &NodeId| match among {
+            HostileAmong::Ungrouped => self.ungrouped.contains(id),
+            HostileAmong::Cheapest => {
+                node(*id).role == Role::Honest && node(*id).standing == Standing::Public
+            }
+        };
+        let relays = self.producers as NodeId..self.nodes.len() as NodeId;
+        let mut seats = Vec::from_iter(relays.filter(is_open));
+        seats.shuffle(rng);
+        if among == HostileAmong::Cheapest {
+            seats.sort_by_key(|&id| node(id).stake);
+        }
+        seats
     }
 
     /// Returns its members.
