@@ -4,15 +4,17 @@
 //! Vertical Paxos. The new witness asks members that have stopped giving receipts for the names of their blocks. It
 //! *closes* each height, unless enough of them have nothing there but its own block.
 //!
-//! Invariant: at a height that was confirmed before, a witness in office has the confirmed block or gives no receipt.
+//! Invariants, at a height that was confirmed before:
+//! - A witness in office has the confirmed block or gives no receipt.
+//! - It lists the height as held while that is among the newest, by a block of its own or an [inherited](super::inherited) name.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
 use rhizome_overlay::{PublicKey, Roster, Votes, WitnessSet};
-use rhizome_wire::names::{BlockHash, Height};
+use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::{self, Spans};
 use rhizome_wire::wire::{Names, NamesRequest, Phase, Post};
 
@@ -25,6 +27,9 @@ use crate::survey::{Sheet, Survey};
 const LISTEN_FOR: Duration = Duration::from_secs(1);
 /// A sheet that has not sufficed for this long is asked for again, since its blocks may be gone.
 const RENEW_AFTER: Duration = Duration::from_secs(10);
+/// A member that has closed a height may have only a name there, whose block is gone. A witness seeks such a block for
+/// this long, and then inherits the name.
+const SEEK_CLOSED_FOR: Duration = Duration::from_secs(10);
 /// A few liars must not make a witness close heights that the chain has yet to reach. But an honest member may be alone
 /// with a block there, so the witness closes this many such heights if other members have not come for this long.
 const MAX_UNATTESTED: u64 = 256;
@@ -82,6 +87,8 @@ pub(super) struct Copy {
     legacy: Option<Legacy>,
     /// When each sheet was first seen complete.
     completed_at: BTreeMap<PeerId, Time>,
+    /// When enough members had first given their names.
+    sourced_at: Option<Time>,
     /// When this node could first have taken office.
     possible_at: Option<Time>,
     /// Enough members have given their names, so only missing blocks or heights in doubt can hold this node back.
@@ -95,6 +102,7 @@ impl Copy {
             survey,
             legacy,
             completed_at: BTreeMap::new(),
+            sourced_at: None,
             possible_at: None,
             has_sources: false,
         }
@@ -141,13 +149,13 @@ impl Copy {
         hashes
     }
 
-    /// The heights to close, if the candidate can take office now.
+    /// The heights to close and the names to inherit, if the candidate can take office now.
     pub fn conclude(
         &mut self,
         now: Time,
         candidate: &Candidate<'_>,
         own: &Holdings<'_>,
-    ) -> Option<Spans> {
+    ) -> Option<(Spans, Vec<BlockName>)> {
         let roster = own.table.roster();
         let sheets = self.survey.sheets().map(|(member, sheet)| (roster.member(member).key, sheet));
         let sheets: BTreeMap<_, _> = sheets.filter(|(key, _)| roster.find(key).is_some()).collect();
@@ -159,8 +167,11 @@ impl Copy {
             .filter(|way| way.is_enough(&|_| true))
             .peekable();
         self.has_sources = ways.peek().is_some();
-        let closings = ways.filter_map(|way| way.heights_to_close(own));
-        let Closing { closed, unattested } = closings.min_by_key(|closing| closing.unattested)?;
+        let has_sought =
+            self.has_sources && now - *self.sourced_at.get_or_insert(now) >= SEEK_CLOSED_FOR;
+        let closings = ways.filter_map(|way| way.heights_to_close(own, has_sought));
+        let Closing { closed, unlisted, unattested } =
+            closings.min_by_key(|closing| closing.unattested)?;
         let mut predecessors = candidate.epoch.predecessors.keys();
         let has_heard_all =
             predecessors.all(|key| key == candidate.me || sheets.contains_key(&key));
@@ -169,7 +180,8 @@ impl Copy {
             0 => closed.highest().is_none() || has_heard_all || listened >= LISTEN_FOR,
             _ => unattested <= MAX_UNATTESTED && listened >= DOUBT_FOR,
         };
-        may_close.then_some(closed)
+        let name = |height| Some(BlockName { height, hash: *self.names_at(height).first()? });
+        may_close.then(|| (closed, unlisted.into_iter().filter_map(name).collect()))
     }
 }
 
@@ -178,6 +190,8 @@ struct Closing {
     closed: Spans,
     /// How many of them lie above its newest block, and on the word of members who may all be liars.
     unattested: u64,
+    /// The heights that may have been confirmed, and at which its table lists no block as held.
+    unlisted: BTreeSet<Height>,
 }
 
 /// The members that have given their names, as one way counts them.
@@ -189,16 +203,35 @@ struct Sources<'a> {
 }
 
 impl Sources<'_> {
-    fn heights_to_close(&self, own: &Holdings<'_>) -> Option<Closing> {
-        let is_ahead = |sheet: &Sheet| {
+    /// See [`Closing::unlisted`]. There is no result while blocks have yet to come.
+    fn unlisted(&self, own: &Holdings<'_>, has_sought: bool) -> Option<BTreeSet<Height>> {
+        let holds = own.table.lists_as_held();
+        let (mut ahead, mut unlisted) = (Vec::new(), BTreeSet::new());
+        for (key, sheet) in self.sheets {
             let held = sheet.names.values().rev().filter(|name| name.is_held);
-            !own.covers(&spans::of_heights(held.map(|name| name.height)))
-        };
-        let ahead = self.sheets.iter().filter(|(_, sheet)| is_ahead(sheet));
-        let ahead = Vec::from_iter(ahead.map(|(key, _)| *key));
+            let held = spans::of_heights(held.map(|name| name.height));
+            let is_given_up = |height| {
+                has_sought && sheet.closed.contains(height) && own.table.listed(height).is_some()
+            };
+            if own.newest(&held).all(|height| own.has(height) || is_given_up(height)) {
+                let is_unlisted = |&height: &Height| !own.table.listed(height).is_some_and(&holds);
+                unlisted.extend(own.newest(&held).filter(is_unlisted));
+            } else {
+                ahead.push(*key);
+            }
+        }
         if !self.is_enough(&|key| !ahead.contains(key)) {
             return None;
         }
+        unlisted.retain(|height| {
+            let name = |key: &PublicKey| self.sheets.get(key)?.names.get(height);
+            !self.is_enough(&|key| name(key).is_none_or(|name| !name.is_held))
+        });
+        Some(unlisted)
+    }
+
+    fn heights_to_close(&self, own: &Holdings<'_>, has_sought: bool) -> Option<Closing> {
+        let unlisted = self.unlisted(own, has_sought)?;
         let objections = self.sheets.iter().map(|(key, sheet)| (*key, objections(sheet, own)));
         let objections = Vec::from_iter(objections);
         let closed = spans::listed_by(&objections, |objects| !self.is_enough(&|key| !objects(key)));
@@ -214,7 +247,7 @@ impl Sources<'_> {
         known.push(Height::ZERO..=newest.max(Height(genesis.above)));
         let unattested = closed.without(&attested).without(&Spans::covering(known));
         let unattested = unattested.highest_first().map(|span| span.end().0 - span.start().0 + 1);
-        Some(Closing { unattested: unattested.sum(), closed })
+        Some(Closing { unattested: unattested.sum(), closed, unlisted })
     }
 
     /// Whether the word of these members, and the candidate's own, meets every quorum that may have confirmed a block.

@@ -12,6 +12,7 @@
 mod copy;
 mod epoch;
 mod fetch;
+mod inherited;
 mod record;
 mod roll;
 
@@ -33,6 +34,7 @@ use self::copy::{Candidate, Copy, Legacy};
 pub use self::epoch::Epoch;
 use self::epoch::NONE;
 use self::fetch::Fetch;
+pub(crate) use self::inherited::Inherited;
 use self::record::Record;
 pub use self::record::saved_epoch;
 use self::roll::Roll;
@@ -161,6 +163,10 @@ impl Epochs {
     /// The heights at which this node gives no receipt, since an earlier epoch may have confirmed another block.
     pub fn closed(&self) -> &Spans {
         self.record.as_ref().map_or(const { &Spans::NONE }, |record| &record.closed)
+    }
+
+    pub fn inherited(&self) -> &Inherited {
+        self.record.as_ref().map_or(const { &Inherited::NONE }, |record| &record.inherited)
     }
 
     /// The blocks that keep this node from taking office, at those heights where catching up is `stuck`.
@@ -538,7 +544,7 @@ impl Epochs {
                 has_legacy.then(|| Legacy::of(record.is_from_copies, roster, own.next_height())),
             )
         });
-        if let Some(more) =
+        if let Some((more, names)) =
             copy.conclude(now, &Candidate { me: self.me, post, epoch, closed, cut_off }, own)
         {
             let before = [Height(1)..=Height(epoch.genesis.above)];
@@ -546,7 +552,9 @@ impl Epochs {
             let closed =
                 spans::cover(all.filter(|span| *span.end() > floor).collect(), MAX_CLOSED_SPANS);
             let closed = closed.into_iter().collect();
-            return self.save(now, Record { phase: Phase::InOffice, closed, ..record.clone() });
+            let inherited = record.inherited.with(names, own);
+            return self
+                .save(now, Record { phase: Phase::InOffice, closed, inherited, ..record.clone() });
         }
         let post_of = |key: &PublicKey| self.roll.fresh(now, key).copied();
         let has_moved = |key: &PublicKey| post_of(key).is_some_and(|post| epoch.is_named_by(&post));
@@ -610,8 +618,11 @@ impl Epochs {
         let phase = if self.phase() == Phase::InOffice { Phase::Between } else { self.phase() };
         let is_from_copies = (self.record.as_ref())
             .map_or(self.origin == Origin::Copies, |record| record.is_from_copies);
-        let closed = self.closed().clone();
-        self.save(now, Record { epoch, phase, is_established: false, is_from_copies, closed });
+        let (closed, inherited) = (self.closed().clone(), self.inherited().clone());
+        self.save(
+            now,
+            Record { epoch, phase, is_established: false, is_from_copies, closed, inherited },
+        );
     }
 
     fn save(&mut self, now: Time, record: Record) {

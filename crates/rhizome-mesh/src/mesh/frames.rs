@@ -109,8 +109,7 @@ impl<B: Backend> Mesh<B> {
                 self.epochs.handle_page(now, key, (epoch, page), bytes)
             }
             Frame::NamesRequest(request) => {
-                let epoch = (self.epochs.post(), self.epochs.closed());
-                if let Some(names) = answers::names(&request, epoch, &self.table) {
+                if let Some(names) = answers::names(&request, &self.epochs, &self.table) {
                     self.multicast.answer(now, from, &Frame::Names(names));
                 }
             }

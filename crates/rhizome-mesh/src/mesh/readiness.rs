@@ -24,7 +24,14 @@ impl<B: Backend> Mesh<B> {
         let is_proven =
             word == Ok(Word::Settled) && self.multicast.config.roster.producers().len() > 1;
         self.is_level_with_neighbours(now, |entry| !is_proven || entry.is_delivered)?;
-        word.map(drop)
+        word?;
+        // This node's own vote lists these too.
+        let own = Holdings { table: &self.table, gate: &self.gate };
+        let inherited = self.epochs.inherited().listed(&self.table);
+        match inherited.iter().filter(|name| !own.has(name.height)).count() {
+            0 => Ok(()),
+            missing => Err(NotReady::CatchingUp { missing }),
+        }
     }
 
     /// Whether the node has caught up since its start. Only then do others that have count its word.
@@ -141,8 +148,7 @@ impl<B: Backend> Mesh<B> {
         if poll.hops > 0 && config.roster.standing(from.0) == Standing::Public {
             return;
         }
-        let answer =
-            polls.handle_poll(now, (from.0, poll), (epochs.post(), epochs.closed()), table);
+        let answer = polls.handle_poll(now, (from.0, poll), epochs, table);
         self.multicast.answer(now, from, &Frame::PollAnswer(answer));
         if poll.hops > 0 {
             self.send_polls(now);

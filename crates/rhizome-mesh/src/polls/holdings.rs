@@ -5,12 +5,13 @@ use rhizome_wire::names::Height;
 use rhizome_wire::spans::{self, Span};
 use rhizome_wire::wire::MAX_HEIGHTS;
 
+use crate::epochs::Inherited;
 use crate::gate::Gate;
 use crate::table::{Role, Table};
 
 /// The heights at which this node has had blocks, highest first.
 pub(crate) struct Listing {
-    /// It can supply these, if only by hash: a cancel unlists nothing.
+    /// It can supply these, if only by hash, or has [inherited](Inherited) their names. A cancel unlists nothing.
     pub held: Vec<Span>,
     /// It cannot supply these.
     pub used: Vec<Span>,
@@ -19,7 +20,7 @@ pub(crate) struct Listing {
 }
 
 impl Listing {
-    pub fn of(table: &Table) -> Listing {
+    pub fn of(table: &Table, inherited: &Inherited) -> Listing {
         let holds = table.lists_as_held();
         let (mut held, mut used, mut entered, mut oldest) =
             (Vec::new(), Vec::new(), 0, Height::ZERO);
@@ -34,6 +35,9 @@ impl Listing {
             } else if entry.is_delivered || !is_wanted && table.is_own(&entry.header) {
                 used.push(height);
             }
+        }
+        for name in inherited.listed(table) {
+            held.insert(held.partition_point(|&height| height > name.height), name.height);
         }
         let held = spans::of_heights(held.into_iter());
         let used = spans::of_heights(used.into_iter());
@@ -67,21 +71,23 @@ impl Holdings<'_> {
         }
     }
 
-    /// Whether this node has the newest of these blocks. Entered heights and others are counted apart, so that
-    /// no producer's surplus hides the chain's blocks.
+    /// Whether this node has the [newest](Self::newest) of these blocks.
     pub fn covers(&self, held: &[Span]) -> bool {
+        self.newest(held).all(|height| self.has(height))
+    }
+
+    /// Those of these heights that this node needs in order to be ready. Entered heights and others are counted apart,
+    /// so that no producer's surplus hides the chain's blocks.
+    pub fn newest(&self, held: &[Span]) -> impl Iterator<Item = Height> {
         let position = self.table.position();
         let mut left = [READY_WINDOW.min(self.table.retain()); 2];
         let heights =
             held.iter().flat_map(|span| (span.start().0..=span.end().0).rev().map(Height));
         // No honest answer lists more than a table can have above its newest blocks.
-        heights.take(4 * MAX_HEIGHTS).take_while(|&height| height > self.table.floor()).all(
-            |height| {
+        heights.take(4 * MAX_HEIGHTS).take_while(|&height| height > self.table.floor()).filter(
+            move |&height| {
                 let left = &mut left[usize::from(position.is_entered(height))];
-                left.checked_sub(1).is_none_or(|less| {
-                    *left = less;
-                    self.has(height)
-                })
+                std::mem::replace(left, left.saturating_sub(1)) > 0
             },
         )
     }
@@ -104,6 +110,6 @@ mod tests {
         let own = fields.sign::<Ristretto>(&me);
         table.list(at(0), own.clone(), None, &mut multicast);
         table.cancel(at(0), own.name(), &mut multicast);
-        assert_eq!(Listing::of(&table).used, [Height(1)..=Height(1)]);
+        assert_eq!(Listing::of(&table, &Inherited::NONE).used, [Height(1)..=Height(1)]);
     }
 }

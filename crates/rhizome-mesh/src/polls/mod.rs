@@ -24,7 +24,6 @@ use rhizome_multicast::neighbourhood::Neighbourhood;
 use rhizome_multicast::report::NotReady;
 use rhizome_overlay::{PublicKey, Votes};
 use rhizome_wire::names::Height;
-use rhizome_wire::spans::Spans;
 use rhizome_wire::wire::{Digest, Poll, PollAnswer, Post};
 
 use self::answer::Answer;
@@ -35,6 +34,7 @@ pub(crate) use self::panel::Office;
 use self::panel::Panel;
 pub(crate) use self::read::Word;
 use self::read::{Asker, Read, STALE_AFTER};
+use crate::epochs::Epochs;
 use crate::table::Table;
 
 /// How often a node polls when nobody waits for the result.
@@ -369,13 +369,12 @@ impl Polls {
         }
     }
 
-    /// Answers a poll, for a node with this `post` and these `closed` heights. A poll that has hops gets no vote while
-    /// this node is stale, and may make it poll in turn.
+    /// Answers a poll. One that has hops gets no vote while this node is stale, and may make it poll in turn.
     pub fn handle_poll(
         &mut self,
         now: Time,
         (from, Poll { stamp, hops, max_age, is_for_denial, room }): (PeerId, Poll),
-        (post, closed): (Post, &Spans),
+        epochs: &Epochs,
         table: &Table,
     ) -> PollAnswer {
         // The asker's own word would bring it nothing.
@@ -387,9 +386,9 @@ impl Polls {
                 is_for_denial,
             );
         }
-        let listing = Listing::of(table);
+        let (listing, post) = (Listing::of(table, epochs.inherited()), epochs.post());
         let (oldest, mut age) = (listing.oldest, Duration::ZERO);
-        let mut answer = Answer::own(now, listing, table.floor(), closed);
+        let mut answer = Answer::own(now, listing, table.floor(), epochs.closed());
         if hops > 0 {
             let reads =
                 self.reads(now, Time::ZERO).take(if is_for_denial { 1 } else { usize::MAX });

@@ -1,12 +1,13 @@
-//! Members that have a confirmed block only as a rival, and then become the witnesses.
+//! Members that have a confirmed block only as a rival or not at all, and then become the witnesses.
 
-use rhizome_mesh::Schedule;
+use std::ops::Range;
+
+use rhizome_mesh::wire::Frame;
+use rhizome_mesh::{BlockName, Roster, Schedule};
 
 use crate::net::{Net, bytes, identity, members, roster};
 
-/// Open: see `journal/bugs/heirs-hold-only-a-rival.md`.
 #[test]
-#[should_panic(expected = "it is ready without the block")]
 fn new_witnesses_that_had_fetched_the_winner_by_hash_make_no_node_ready_without_it() {
     let heirs = 6..10;
     let [before, after] = [2..6, heirs.clone()].map(|witnesses| {
@@ -39,4 +40,108 @@ fn new_witnesses_that_had_fetched_the_winner_by_hash_make_no_node_ready_without_
     heirs.for_each(|node| net.nodes[node].side = 2);
     assert!(net.run_until(30_000, |net| net.is_ready(10)));
     assert_eq!(net.undelivered(10, [1]), 0, "it is ready without the block");
+}
+
+const HEIRS: Range<usize> = 6..10;
+const NEXT_HEIRS: Range<usize> = 10..14;
+const AWAY: usize = 14;
+
+fn listing(witnesses: Range<usize>) -> Roster {
+    let mut all = members(15, 2);
+    all[0].witnesses = witnesses.map(|node| identity(node).key()).collect();
+    all[1].witnesses = all[0].witnesses.clone();
+    roster(all, Schedule::Any)
+}
+
+fn move_to_side(net: &mut Net, nodes: Range<usize>, side: u8) {
+    nodes.for_each(|node| net.nodes[node].side = side);
+}
+
+/// Nodes 2 to 5 confirm a block while all later nodes are cut off. The heirs hear a loser's header. Gives both names.
+fn confirmed_without_the_heirs() -> (Net, BlockName, BlockName) {
+    let mut net = Net::new(15, listing(2..6));
+    net.start_all();
+    net.tell(0..15, 1);
+    move_to_side(&mut net, HEIRS, 1);
+    move_to_side(&mut net, NEXT_HEIRS, 2);
+    net.nodes[AWAY].side = 3;
+    assert_eq!(net.publish(1, 1, bytes(1, 1000, 1)), Ok(()));
+    net.run(100);
+    assert!(net.confirm(1, 1).is_safe());
+    let (loser, winner) = (net.dud(0, 1, 0), net.dud(1, 1, 1).name());
+    HEIRS.for_each(|node| net.mesh(node).propose_header(loser.clone()));
+    net.run(100);
+    assert!(HEIRS.clone().all(|node| net.mesh(node).header(winner.height) == Some(&loser)));
+    (net, loser.name(), winner)
+}
+
+fn cancel(net: &mut Net, nodes: Range<usize>, name: BlockName) {
+    let now = net.now;
+    nodes.for_each(|node| net.mesh(node).cancel(now, name));
+}
+
+fn hand_over(net: &mut Net, mut heirs: Range<usize>) {
+    move_to_side(net, heirs.clone(), 0);
+    net.reload(&listing(heirs.clone()));
+    net.run(60_000);
+    assert!(heirs.all(|node| net.mesh(node).post().is_in_office()));
+}
+
+/// The node that was away reaches only the `heirs`, and then all members.
+fn assert_ready_only_with(net: &mut Net, heirs: Range<usize>, winner: BlockName) {
+    let has_winner = |net: &Net| {
+        let disk = &net.nodes[AWAY].disk;
+        disk.blocks.values().chain(disk.archive.values()).any(|block| block.name() == winner)
+    };
+    assert!(heirs.clone().all(|node| !net.mesh(node).may_vouch(winner.height)));
+    move_to_side(net, heirs, 3);
+    let is_wrong = |net: &Net| net.is_ready(AWAY) && !has_winner(net);
+    assert!(!net.run_until(30_000, is_wrong), "it is ready without the block");
+    move_to_side(net, 0..15, 0);
+    assert!(net.run_until(60_000, |net| net.is_ready(AWAY)));
+    assert!(has_winner(net), "it is ready without the block");
+}
+
+#[test]
+fn nor_do_those_that_fetch_it_during_the_handover_and_restart() {
+    let (mut net, _, winner) = confirmed_without_the_heirs();
+    let passes = |frame: &Frame<'_>| {
+        !matches!(frame, Frame::Names(_) | Frame::Header { .. } | Frame::Offer { .. })
+    };
+    net.nodes[..6].iter_mut().for_each(|node| node.filter = Some(Box::new(passes)));
+    move_to_side(&mut net, HEIRS, 0);
+    net.reload(&listing(HEIRS));
+    net.run(2000);
+    net.nodes.iter_mut().for_each(|node| node.filter = None);
+    let now = net.now;
+    HEIRS.for_each(|node| net.mesh(node).fetch(now, winner));
+    hand_over(&mut net, HEIRS);
+    move_to_side(&mut net, HEIRS, 3);
+    HEIRS.for_each(|node| net.start(node));
+    assert_ready_only_with(&mut net, HEIRS, winner);
+}
+
+#[test]
+fn nor_do_those_that_had_cancelled_either_block() {
+    for (cancels_winner, restarts) in [(false, false), (false, true), (true, false)] {
+        let (mut net, loser, winner) = confirmed_without_the_heirs();
+        cancel(&mut net, HEIRS, if cancels_winner { winner } else { loser });
+        hand_over(&mut net, HEIRS);
+        assert!(HEIRS.clone().all(|node| net.undelivered(node, [1]) == 1));
+        HEIRS.filter(|_| restarts).for_each(|node| net.start(node));
+        assert_ready_only_with(&mut net, HEIRS, winner);
+    }
+}
+
+#[test]
+fn a_name_whose_block_is_out_of_reach_is_handed_on_and_stalls_no_handover() {
+    let (mut net, loser, winner) = confirmed_without_the_heirs();
+    cancel(&mut net, HEIRS, loser);
+    hand_over(&mut net, HEIRS);
+    move_to_side(&mut net, 0..6, 1);
+    // A node follows only an epoch that its own or its wished witnesses name.
+    move_to_side(&mut net, NEXT_HEIRS, 0);
+    net.run(10_000);
+    hand_over(&mut net, NEXT_HEIRS);
+    assert_ready_only_with(&mut net, NEXT_HEIRS, winner);
 }
