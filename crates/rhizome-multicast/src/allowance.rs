@@ -32,7 +32,7 @@ const WAITS_GATHERED: u32 = 8;
 const MAX_GATHERING: Duration = Duration::from_millis(5);
 /// A thread that is short of cores keeps its jobs for only this long in one turn. Its timers and its socket
 /// wait meanwhile, and its links end if they wait for long.
-const MAX_TURN: Duration = Duration::from_millis(10);
+pub(crate) const MAX_TURN: Duration = Duration::from_millis(10);
 
 /// Lets the thread that drives a `Mesh` spend up to half its time on brief jobs.
 #[derive(Clone, Copy, Debug, Default)]

@@ -24,14 +24,12 @@ use crate::sampler::Sampler;
 use crate::score::Scores;
 use crate::slot::{Sender, Slot};
 use crate::tick::{self, Tick};
-use crate::time::{TIMER_SLACK, Timer};
+use crate::time::{LONGEST_STALL, TIMER_SLACK, Timer};
 use crate::transfer::{Link, Stage, Transfer};
 use crate::transfers::Transfers;
 use crate::uplink::{Outgoing, Queued, Transmit, Uplink, Urgency};
 use crate::verify::Verifier;
 
-/// A longer stall is a pause of this node alone, through which the mesh has moved on.
-const LONGEST_STALL: Duration = Duration::from_millis(200);
 /// How soon adverts are answered while a block is on its way and some stripe has no parent.
 const URGENT_UPKEEP: Duration = Duration::from_millis(3);
 

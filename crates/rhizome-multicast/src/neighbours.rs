@@ -17,7 +17,7 @@ use crate::slot::{Slot, Slots};
 use crate::time::LIVE_FOR;
 
 /// Allowed for scheduling, on top of the time that the rest of a run takes to arrive.
-const RUN_SLACK: Duration = Duration::from_micros(300);
+pub(crate) const RUN_SLACK: Duration = Duration::from_micros(300);
 /// The greatest age that a live header is believed to have. An honest one crosses the world in
 /// less, and a false age would make everyone who hears it treat the block as stale. The one-way
 /// delay that is added to the age has the same cap, because a neighbour can feign a long round

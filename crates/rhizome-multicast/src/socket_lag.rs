@@ -10,10 +10,8 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 
-use crate::time::in_ms;
+use crate::time::{LONGEST_STALL, in_ms};
 
-/// A longer wait is a pause, and counts only as this long.
-const LONGEST: Duration = Duration::from_millis(200);
 /// The usual lag is that of the last few blocks: a piece's weight halves in this time.
 const HALF_LIFE: Duration = Duration::from_secs(4);
 /// A piece that waits to be read waits about as long again to be sent on.
@@ -48,7 +46,7 @@ impl SocketLag {
 
     /// Counts the wait of the piece that is being taken in.
     pub fn record_piece(&mut self, now: Time) {
-        self.waited_ms += in_ms((now - self.read_through(now)).min(LONGEST));
+        self.waited_ms += in_ms((now - self.read_through(now)).min(LONGEST_STALL));
         self.pieces += 1.0;
     }
 

@@ -10,6 +10,8 @@ pub const LIVE_FOR: Duration = Duration::from_secs(4);
 
 /// Timers are this late on a host with cores to spare.
 pub(crate) const TIMER_SLACK: Duration = Duration::from_millis(2);
+/// A longer stall is a pause of this node alone, through which the mesh has moved on.
+pub(crate) const LONGEST_STALL: Duration = Duration::from_millis(200);
 
 /// The mesh's two periodic tasks. Feedback, verification and pacing have deadlines of their own.
 #[derive(Clone, Copy, Debug)]

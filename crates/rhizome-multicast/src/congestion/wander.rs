@@ -9,12 +9,11 @@ use std::time::Duration;
 
 use rhizome_link::LinkStats;
 
+use crate::allowance::MAX_TURN;
 use crate::slot::{Slots, median};
 
 /// How many updates the average remembers, which is about a second's.
 const MEMORY: u32 = 16;
-/// Trains and timeouts allow for this much jitter on a link in any case.
-const USUAL_JITTER: Duration = Duration::from_millis(10);
 /// A generation crosses about this many links, each of which adds its jitter.
 const HOPS: u32 = 6;
 /// The most that is believed, because most neighbours together can feign it.
@@ -36,7 +35,8 @@ impl Wander {
     }
 
     pub fn along_route(&self) -> Duration {
-        (self.jitter.saturating_sub(USUAL_JITTER) * HOPS).min(MAX_WANDER)
+        // Trains and timeouts allow for one turn of the packet thread at each hop in any case.
+        (self.jitter.saturating_sub(MAX_TURN) * HOPS).min(MAX_WANDER)
     }
 }
 
