@@ -45,4 +45,6 @@ The new build was `efc5e6b6` with the one line of `945eea52`. In its broken run,
 - The node's CPU fell to 0.89, its datagrams to 0.92, and the tunnel's process from 574 to 520 ms a machine. The p50 fell to 0.92, so time still follows the machine's work.
 - The old producer never sent over 2.9 times the block here. So 300 nodes do not show the second cause, and say little of its cure.
 - On one fast machine the packet threads spent 58 % of their time in our code, and 38 % in the kernel. The tunnel and its kernel workers took nine tenths as much as they did.
-- A relay sends 700 to 1,200 datagrams more than 30 % loss and what it receives would explain. We did not find out where those go.
+- The median relay sends 700 to 1,200 datagrams more than 30 % loss and what it receives would explain. **None is lost:** over all machines, 0.6999 of those sent were received, in three runs.
+  We had compared two medians. In the run with 13,251 the excess is 830. Of those, 460 make up for the six hostile nodes, which took in 20,000 each on average and sent 4,200.
+  The median relay sends 230 more than the mean one, since those at the map's edge send little. And the mean one receives 95 more than the median, which takes 140.
