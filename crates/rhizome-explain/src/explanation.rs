@@ -44,6 +44,9 @@ pub struct Explanation {
     pub producer: Option<u32>,
     /// Whose delivery this is.
     pub node: u32,
+    /// The names that the roster gives to the producer and the nodes on the block's path.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub names: BTreeMap<u32, String>,
     /// The call to publish, in milliseconds on the traces' clock.
     pub began_ms: f64,
     /// The time from then to the delivery, or else to the end of the node's trace.
@@ -170,11 +173,14 @@ pub(crate) fn explain(delivery: &Delivery) -> Explanation {
     };
     let pace =
         block.producer.filter(|life| !is_cited(life)).and_then(|life| wording::pace(life, window));
+    let nodes = involved.iter().copied().chain(block.producer_id()).chain([delivery.life.node]);
+    let names = nodes.filter_map(|node| Some((node, block.traces.roster_name(node)?.clone())));
     Explanation {
         height: block.height,
         bytes: block.live.map(|live| live.bytes),
         producer: block.producer_id(),
         node: delivery.life.node,
+        names: names.collect(),
         began_ms: block.began,
         took_ms: delivery.took(),
         refused: block.is_refused(),

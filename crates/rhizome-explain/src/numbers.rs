@@ -64,7 +64,7 @@ mod tests {
     fn trace(members: [(u32, u8); 2]) -> Trace {
         let recorder = Recorder::default();
         for (id, key) in members {
-            recorder.introduce(Member { id, key: [key; 32], address: String::new() });
+            recorder.introduce(Member { id, key: [key; 32], address: String::new(), name: None });
         }
         recorder.record(Time::ZERO, Event::Sent { height: 1, generation: 0, to: members[1].0 });
         recorder.snapshot(0)

@@ -3,31 +3,31 @@
 use std::fmt::{self, Display, Formatter};
 
 use crate::explanation::{Cause, Explanation};
-use crate::wording::time;
+use crate::wording::{node_name, time};
 
 impl Explanation {
     /// One sentence on how long the block took.
     pub fn headline(&self) -> String {
-        let Explanation { height, node, nodes, .. } = self;
+        let Explanation { height, nodes, .. } = self;
+        let name = |node| node_name(node, self.names.get(&node));
+        let node = name(self.node);
         let mut text = format!("Block {height}");
         if let (Some(bytes), Some(producer)) = (self.bytes, self.producer) {
             let size = match bytes {
                 ..100_000 => format!("{bytes} bytes"),
                 _ => format!("{:.1} MiB", bytes as f64 / f64::from(1 << 20)),
             };
-            text += &format!(" ({size}, from node {producer})");
+            text += &format!(" ({size}, from {})", name(producer));
         }
         if self.refused {
-            return format!(
-                "{text} was refused by its producer, node {node}, and never published."
-            );
+            return format!("{text} was refused by its producer, {node}, and never published.");
         }
         let took = time(self.took_ms);
         text += &match (self.delivered, self.late) {
-            (true, true) => format!(" was late at node {node}: {took}."),
-            (true, false) => format!(" was on time at node {node}: {took}."),
+            (true, true) => format!(" was late at {node}: {took}."),
+            (true, false) => format!(" was on time at {node}: {took}."),
             (false, _) => {
-                format!(" had not reached node {node} after {took}, when its trace ends.")
+                format!(" had not reached {node} after {took}, when its trace ends.")
             }
         };
         if let Some(healthy) = self.healthy_ms {

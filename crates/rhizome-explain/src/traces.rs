@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use rhizome_trace::{Quantity, Trace, TraceError};
+use rhizome_trace::{Member, Quantity, Trace, TraceError};
 
 use crate::delivery::Block;
 use crate::explanation::{self, Cause, Explanation};
@@ -153,13 +153,23 @@ impl Traces {
         samples.map(|sample| (sample.at, sample.get(quantity))).collect()
     }
 
-    /// A node's number, with its address if any trace has it.
+    /// A node's number, with its name and address if any trace has them.
     pub(crate) fn name(&self, node: u32) -> String {
-        let mut members = self.lives.iter().flat_map(|life| &life.trace.members);
-        match members.find(|member| member.id == node) {
-            Some(member) => format!("node {node} ({})", member.address),
-            None => format!("node {node}"),
+        match (self.members(node).next(), self.roster_name(node)) {
+            (Some(member), Some(name)) => format!("node {node} ({name}, {})", member.address),
+            (Some(member), None) => format!("node {node} ({})", member.address),
+            (None, _) => format!("node {node}"),
         }
+    }
+
+    /// A node's name in the roster, if any trace has one.
+    pub(crate) fn roster_name(&self, node: u32) -> Option<&String> {
+        self.members(node).find_map(|member| member.name.as_ref())
+    }
+
+    fn members(&self, node: u32) -> impl Iterator<Item = &Member> {
+        let members = self.lives.iter().flat_map(|life| &life.trace.members);
+        members.filter(move |member| member.id == node)
     }
 }
 

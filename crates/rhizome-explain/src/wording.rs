@@ -104,8 +104,15 @@ pub(crate) fn name(traces: &Traces, suspect: Suspect) -> String {
     match suspect {
         Suspect::Mesh => "most nodes".into(),
         Suspect::Node(node) => traces.name(node),
-        Suspect::Link(from, to) => format!("the link from node {from} to node {to}"),
+        Suspect::Link(from, to) => {
+            let [from, to] = [from, to].map(|end| node_name(end, traces.roster_name(end)));
+            format!("the link from {from} to {to}")
+        }
     }
+}
+
+pub(crate) fn node_name(node: u32, name: Option<&String>) -> String {
+    name.map_or_else(|| format!("node {node}"), |name| format!("node {node} ({name})"))
 }
 
 /// Whether a silent peer's own trace shows that it was running all the while.

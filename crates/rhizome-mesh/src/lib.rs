@@ -65,9 +65,10 @@ pub use rhizome_multicast::report::{
 };
 pub use rhizome_multicast::uplink::{Outgoing, Transmit};
 pub use rhizome_overlay::{
-    AddressError, Genesis, Identity, KeyFileError, Member, MemberAddress, MemberFault, Pin, Place,
-    Positions, PublicKey, Roster, RosterError, Schedule, SlotClock, Standing, SuccessionError,
-    Votes, WithoutPosition, WitnessSet,
+    AddressError, ChangeKind, Edit, Genesis, Identity, KeyFileError, Member, MemberAddress,
+    MemberChange, MemberFault, MemberName, NameError, Pin, Place, Positions, PublicKey, Roster,
+    RosterError, Schedule, SlotClock, Standing, SuccessionError, Votes, WithoutPosition,
+    WitnessSet,
 };
 pub use rhizome_wire::header::{Header, Hub, SignedHeader};
 pub use rhizome_wire::manifest::Manifest;

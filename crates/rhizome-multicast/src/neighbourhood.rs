@@ -93,6 +93,7 @@ impl Neighbourhood {
             let (random_loss_in, random_loss_out) = self.congestion.random_loss(slot);
             PeerStatus {
                 key: hex::encode(member.key),
+                name: member.name.clone(),
                 standing: roster.standing(neighbour.id),
                 pinned: neighbour.role.is_pinned(),
                 address: link.path.address,

@@ -161,6 +161,9 @@ pub fn in_mbit(bits_per_s: u64) -> f32 {
 pub struct PeerStatus {
     /// The neighbour's Ed25519 key, in hex.
     pub key: String,
+    /// The neighbour's name in the roster.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<rhizome_overlay::MemberName>,
     /// The neighbour's standing in the roster.
     pub standing: Standing,
     /// Whether this node's settings pin the neighbour.

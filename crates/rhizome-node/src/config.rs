@@ -15,6 +15,7 @@ use zeroize::Zeroizing;
 
 use crate::StartError;
 use crate::TokenFile;
+use crate::roster_file::{RosterFiles, RosterSource};
 use crate::store::{Directory, Disk, Label, Ledger, OpenError, Opening, Store};
 use crate::succession::{self, Descent, Occasion, Outline};
 
@@ -89,6 +90,8 @@ pub struct Config {
     pub pins: Vec<Pin>,
     /// The file that [`Node::reload`](crate::Node::reload) reads.
     pub roster_file: Option<PathBuf>,
+    /// Whether `roster` is that file's, or one that a client [gave](crate::Node::give_roster).
+    pub roster_source: RosterSource,
     /// The settings file whose pins the node reads too.
     pub pins_file: Option<PathBuf>,
     /// Where blocks and the delivery log are kept. It is created if it is missing.
@@ -166,6 +169,11 @@ pub enum ConfigError {
     /// The roster file was refused.
     #[error("{0}: {1}")]
     Roster(PathBuf, RosterError),
+    /// The roster that a client gave is damaged or unreadable.
+    #[error(
+        "cannot read {0}, the roster that a client last gave this node: {1}; put the present roster in the roster file, and delete this one"
+    )]
+    GivenRoster(PathBuf, io::Error),
     /// The key, the roster, the pins or a number cannot be used.
     #[error(transparent)]
     Transport(#[from] rhizome_transport::ConfigError),
@@ -246,7 +254,8 @@ impl Settings {
 
     /// Reads the key, the roster and the token, fills in the defaults and checks the whole.
     pub fn resolve(self) -> Result<Config, ConfigError> {
-        let (identity, roster) = (self.identity()?, read_roster(&self.roster)?);
+        let files = RosterFiles { file: self.roster.clone(), data_dir: self.data_dir.clone() };
+        let (identity, (roster, roster_source)) = (self.identity()?, files.read()?);
         let usual_api = self.usual_api()?;
         let default = Config::with_pins(identity, Arc::new(roster), self.data_dir, self.pins)?;
         let listen = self.listen.unwrap_or(default.listen);
@@ -256,6 +265,7 @@ impl Settings {
         };
         let config = Config {
             roster_file: Some(self.roster),
+            roster_source,
             pins_file: self.file,
             listen,
             offload: self.offload.unwrap_or(default.offload),
@@ -396,6 +406,7 @@ impl Config {
             (default_api_address(&address), TokenFile::in_data_dir(&data_dir));
         Ok(Self {
             roster_file: None,
+            roster_source: RosterSource::Operator,
             pins_file: None,
             data_dir,
             listen: usual.listen_address(),
@@ -469,10 +480,6 @@ impl fmt::Debug for ApiConfig {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("ApiConfig").field("address", &self.address).finish_non_exhaustive()
     }
-}
-
-pub(crate) fn read_roster(path: &Path) -> Result<Roster, ConfigError> {
-    Roster::parse(&read(path)?).map_err(|error| ConfigError::Roster(path.into(), error))
 }
 
 /// The node's own port number, over TCP and on loopback, so that nodes on one host do not collide.

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use crate::{ConfigError, NotReady, OpenError, Stopped};
+use crate::{ConfigError, NotReady, OpenError, RosterError, Stopped};
 
 /// Why a node did not start.
 #[derive(Debug, thiserror::Error)]
@@ -68,6 +68,17 @@ pub enum ReloadError {
     /// The file is unreadable or invalid.
     #[error(transparent)]
     Config(#[from] ConfigError),
+    /// The roster that was given is invalid.
+    #[error(transparent)]
+    Roster(#[from] RosterError),
+    /// The roster could not be saved, so a restart would lose it.
+    #[error("cannot save the roster, so the present one stays: {0}")]
+    Disk(io::Error),
+    /// The disk failed, but may have kept the roster.
+    #[error(
+        "the disk failed, and a restart may find this roster or the present one; give it again: {0}"
+    )]
+    InDoubt(io::Error),
     /// The roster cannot follow the one in force, or the node stopped.
     #[error(transparent)]
     Transport(#[from] rhizome_transport::ReloadError),

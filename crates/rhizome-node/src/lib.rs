@@ -38,6 +38,7 @@ mod error;
 mod layout;
 mod membership;
 mod node;
+mod roster_file;
 mod runtime;
 #[doc(hidden)]
 pub mod sans_io;
@@ -53,19 +54,21 @@ pub use docket::{Question, QuestionId, Questions};
 pub use entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 pub use error::{BlockError, LiftError, ReloadError, StartError};
 pub use layout::{LaidOutNode, Layout, LayoutError, NodePlan, write_key_file};
+pub use membership::ReloadOptions;
 pub use node::{Deliveries, Node};
 pub use prometheus_client;
 pub use rhizome_mesh::{
-    Admission, Block, BlockHash, BlockName, EpochStatus, Equivocation, EvidenceError, Genesis,
-    Header, Height, Identity, Judge, Member, MemberAddress, MemberFault, PeerStatus, Pin,
-    Positions, PublicKey, Roster, RosterError, Schedule, SignedHeader, SlotClock, Standing,
-    WitnessSet,
+    Admission, Block, BlockHash, BlockName, ChangeKind, Edit, EpochStatus, Equivocation,
+    EvidenceError, Genesis, Header, Height, Identity, Judge, Member, MemberAddress, MemberChange,
+    MemberFault, MemberName, NameError, PeerStatus, Pin, Positions, PublicKey, Roster, RosterError,
+    Schedule, SignedHeader, SlotClock, Standing, WitnessSet,
 };
 pub use rhizome_trace::Trace;
 pub use rhizome_transport::{
     CutOffPeer, DEFAULT_PORT, FetchError, NotReady, Peers, PublishError, Published, Reloaded,
     SmallBuffers, Status, Stopped, UnreachableMembers, WitnessAddress,
 };
+pub use roster_file::RosterSource;
 #[cfg(all(fuzzing, not(test)))]
 pub use store::tests::fuzz::check as fuzz_store;
 pub use store::{Directory, Disk, OpenError, Opening, Writable, Written};

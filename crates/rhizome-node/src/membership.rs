@@ -3,15 +3,44 @@
 use std::sync::Arc;
 use std::thread;
 
+use bytes::Bytes;
 use rhizome_mesh::{Pin, Roster};
+use serde::Deserialize;
 use tokio::sync::oneshot;
-use tracing::error;
+use tracing::{error, warn};
 
-use crate::config::{check_first_height, check_none_disowned, check_sentries, read_roster};
+use crate::config::{check_first_height, check_none_disowned, check_sentries};
+use crate::roster_file::RosterFiles;
+use crate::runtime::Shared;
+use crate::store::{GivenRoster, SaveError, Store};
 use crate::succession::{Descent, Occasion, Outline, newest_block};
-use crate::{ConfigError, Node, ReloadError, Reloaded, Settings, Stopped};
+use crate::{ConfigError, Node, ReloadError, Reloaded, RosterSource, Settings, Stopped};
 
-type Change = (Option<Roster>, Option<Vec<Pin>>);
+/// How a roster is taken.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReloadOptions {
+    // `rhizome reload` says why this is off.
+    /// Takes the roster even if it [disowns](ConfigError::Disowning) blocks. Nodes that lack those report gaps.
+    pub disown: bool,
+    /// Only says what would change, or why the roster would be refused.
+    pub dry_run: bool,
+}
+
+const DISOWNING: ReloadOptions = ReloadOptions { disown: true, dry_run: false };
+
+struct Change {
+    roster: Option<Roster>,
+    pins: Option<Vec<Pin>>,
+    given: Given,
+}
+
+/// What a change does to the [`GivenRoster`] in the data directory.
+enum Given {
+    Leave,
+    Forget,
+    Save(RosterFiles),
+}
 
 impl Node {
     /// The roster in force.
@@ -21,75 +50,122 @@ impl Node {
 
     /// Reads the roster file and the pins of the settings file again, and changes to both or neither.
     /// It refuses a roster that [disowns](ConfigError::Disowning) blocks which the node holds.
+    /// A roster that was [given](Self::give_roster) since the file's last edit stays.
     pub async fn reload(&self) -> Result<Reloaded, ReloadError> {
-        self.reload_files(false).await
+        self.reload_with(ReloadOptions::default()).await
     }
 
     /// Like [`reload`](Self::reload), even if the roster disowns blocks. Nodes that lack those report gaps.
     pub async fn reload_disowning(&self) -> Result<Reloaded, ReloadError> {
-        self.reload_files(true).await
+        self.reload_with(DISOWNING).await
     }
 
-    pub(crate) async fn reload_files(&self, may_disown: bool) -> Result<Reloaded, ReloadError> {
-        let file = self.0.roster_file.lock().await;
-        let roster_file = file.clone().ok_or(ReloadError::NoFile)?;
+    /// Like [`reload`](Self::reload), with every choice.
+    pub async fn reload_with(&self, options: ReloadOptions) -> Result<Reloaded, ReloadError> {
+        let one_at_a_time = self.0.roster_files.lock().await;
+        let files = one_at_a_time.clone().ok_or(ReloadError::NoFile)?;
         let pins_file = self.0.pins_file.clone();
         let read = move || {
             let pins = pins_file.map(Settings::read).transpose()?.map(|settings| settings.pins);
-            Ok((Some(read_roster(&roster_file)?), pins))
+            let (roster, source) = files.read()?;
+            let given =
+                if source == RosterSource::EditedFile { Given::Forget } else { Given::Leave };
+            Ok(Change { roster: Some(roster), pins, given })
         };
-        // Thousands of keys take a while to check, and the caller's executor has deliveries to pass on.
-        let (reply, answer) = oneshot::channel();
-        let reader = thread::Builder::new().name("roster".into());
-        let read_there = read.clone();
-        let change = match reader.spawn(move || drop(reply.send(read_there()))) {
-            Ok(_) => answer.await.map_err(|_| rhizome_transport::ReloadError::from(Stopped))?,
-            // At a limit on threads a pause is better than an old roster.
-            Err(_) => read(),
-        };
-        self.install(change, may_disown).await
+        self.install(aside(read).await?, options).await
+    }
+
+    /// Changes to the roster in these bytes of a roster file, as `PUT /v1/roster` does. The data directory keeps it, and
+    /// every start and reload takes it until the roster file is edited.
+    ///
+    /// If the future is dropped early, the roster may be saved for the next start and not be in force.
+    pub async fn give_roster(
+        &self,
+        toml: impl Into<Bytes>,
+        options: ReloadOptions,
+    ) -> Result<Reloaded, ReloadError> {
+        let (toml, one_at_a_time) = (toml.into(), self.0.roster_files.lock().await);
+        let files = one_at_a_time.clone().ok_or(ReloadError::NoFile)?;
+        let roster = aside(move || Roster::from_bytes(&toml)).await??;
+        // A refusal is the caller's alone to hear of. Unlike a bad file, it leaves nothing for the next start to trip on.
+        self.apply(Change { roster: Some(roster), pins: None, given: Given::Save(files) }, options)
+            .await
     }
 
     /// Changes to another roster of the same network. Blocks go on flowing, and cut-offs stay with
     /// their keys. Other nodes need not change at the same moment. It refuses a roster that
     /// [disowns](ConfigError::Disowning) blocks which the node holds, or that [needs](ConfigError::GenesisNeeded)
-    /// a [`genesis`](Roster::with_genesis).
+    /// a [`genesis`](Roster::with_genesis). The node does not keep the roster for its next start.
     pub async fn set_roster(&self, roster: Roster) -> Result<Reloaded, ReloadError> {
-        let _one_at_a_time = self.0.roster_file.lock().await;
-        self.install(Ok((Some(roster), None)), false).await
+        self.set_peers(Some(roster), None, ReloadOptions::default()).await
     }
 
     /// Like [`set_roster`](Self::set_roster), even if the roster disowns blocks. Nodes that lack those report gaps.
     pub async fn set_roster_disowning(&self, roster: Roster) -> Result<Reloaded, ReloadError> {
-        let _one_at_a_time = self.0.roster_file.lock().await;
-        self.install(Ok((Some(roster), None)), true).await
+        self.set_peers(Some(roster), None, DISOWNING).await
     }
 
     /// Replaces the [pins](crate::Config::pins). Links whose pins are the same stay up.
     pub async fn set_pins(&self, pins: Vec<Pin>) -> Result<Reloaded, ReloadError> {
-        let _one_at_a_time = self.0.roster_file.lock().await;
-        self.install(Ok((None, Some(pins))), false).await
+        self.set_peers(None, Some(pins), ReloadOptions::default()).await
+    }
+
+    async fn set_peers(
+        &self,
+        roster: Option<Roster>,
+        pins: Option<Vec<Pin>>,
+        options: ReloadOptions,
+    ) -> Result<Reloaded, ReloadError> {
+        let _one_at_a_time = self.0.roster_files.lock().await;
+        self.install(Ok(Change { roster, pins, given: Given::Leave }), options).await
     }
 
     async fn install(
         &self,
-        change: Result<Change, ConfigError>,
-        may_disown: bool,
+        change: Result<Change, ReloadError>,
+        options: ReloadOptions,
     ) -> Result<Reloaded, ReloadError> {
-        let outcome = match change {
-            Ok(change) => self.set_peers(change, may_disown).await,
-            Err(error) => Err(ReloadError::from(error)),
-        };
+        let outcome = async { self.apply(change?, options).await }.await;
+        if options.dry_run {
+            return outcome;
+        }
         let error = outcome.as_ref().err().map(ToString::to_string);
         self.0.shared.packets.tell(|driver| driver.roster_error = error);
         outcome.inspect_err(|error| error!(%error, "refused a roster or pins; the old ones stay"))
     }
 
-    async fn set_peers(
+    /// The disk comes after every check and before the mesh. So no start finds a roster that was refused, or one older
+    /// than the node has acted on.
+    async fn apply(
         &self,
-        (roster, pins): Change,
-        may_disown: bool,
+        Change { roster, pins, given }: Change,
+        options: ReloadOptions,
     ) -> Result<Reloaded, ReloadError> {
+        let (transport, shared) = (&self.0.transport, Arc::clone(&self.0.shared));
+        let tried = transport.try_peers(roster.clone(), pins.clone()).await?;
+        self.check(roster.clone(), pins.clone(), options.disown).await?;
+        if options.dry_run {
+            return Ok(tried);
+        }
+        match (given, roster.clone()) {
+            (Given::Leave, _) | (_, None) => {}
+            (Given::Forget, _) => aside(move || forget_given_roster(&shared.store)).await?,
+            (Given::Save(files), Some(roster)) => {
+                aside(move || save_given_roster(&shared, &files, &roster)).await??;
+            }
+        }
+        let reloaded = transport.set_peers(roster, pins).await?;
+        self.0.shared.notes.remember_roster(self.roster());
+        Ok(reloaded)
+    }
+
+    /// The checks that a node adds to its transport's.
+    async fn check(
+        &self,
+        roster: Option<Roster>,
+        pins: Option<Vec<Pin>>,
+        may_disown: bool,
+    ) -> Result<(), ReloadError> {
         let transport = &self.0.transport;
         let in_force = transport
             .ask(|driver| (driver.mesh.config().clone(), driver.mesh.epoch().map(Descent::of)))
@@ -110,17 +186,47 @@ impl Node {
                 ledger.disowned_by(roster).filter(|block| !block.is_disowned_by(&next.roster));
             check_none_disowned(&Vec::from_iter(new.map(|block| block.height)))?;
         }
-        if let Some(roster) =
-            roster.as_ref().filter(|roster| roster.network_id() == next.roster.network_id())
-        {
+        if let Some(roster) = &roster {
             let newest = newest_block(&self.0.shared.store.ledger());
             Outline::of(&next.roster).check(roster, epoch, newest, Occasion::Edit)?;
         }
-        next.roster = roster.clone().map_or(next.roster, Arc::new);
-        next.pins = pins.clone().unwrap_or(next.pins);
-        check_sentries(&next)?;
-        let reloaded = transport.set_peers(roster, pins).await?;
-        self.0.shared.notes.remember_roster(next.roster);
-        Ok(reloaded)
+        next.roster = roster.map_or(next.roster, Arc::new);
+        next.pins = pins.unwrap_or(next.pins);
+        Ok(check_sentries(&next)?)
+    }
+}
+
+fn save_given_roster(
+    shared: &Shared,
+    files: &RosterFiles,
+    roster: &Roster,
+) -> Result<(), ReloadError> {
+    let given = GivenRoster { replaces: files.edition()?, text: roster.to_toml() };
+    // A start compares its roster with the last one that the disk knows, and might refuse two steps at once.
+    shared.notes.flush_roster(&shared.store).map_err(ReloadError::Disk)?;
+    given.save(shared.store.disk()).map_err(|error| match error {
+        SaveError::NotSaved(error) => ReloadError::Disk(error),
+        SaveError::InDoubt(error) => ReloadError::InDoubt(error),
+    })
+}
+
+pub(crate) fn forget_given_roster(store: &Store) {
+    warn!("the roster file has been edited, so it replaces the roster that a client gave");
+    if let Err(error) = GivenRoster::remove(store.disk()) {
+        error!(%error, "cannot remove the file `roster` from the data directory");
+    }
+}
+
+/// Runs work on a thread of its own. Thousands of keys take a while to check, and the caller's executor has
+/// deliveries to pass on.
+pub(crate) async fn aside<T: Send + 'static>(
+    work: impl FnOnce() -> T + Clone + Send + 'static,
+) -> Result<T, ReloadError> {
+    let ((reply, answer), work_there) = (oneshot::channel(), work.clone());
+    let thread = thread::Builder::new().name("roster".into());
+    match thread.spawn(move || drop(reply.send(work_there()))) {
+        Ok(_) => answer.await.map_err(|_| rhizome_transport::ReloadError::from(Stopped).into()),
+        // At a limit on threads a pause is better than an old roster.
+        Err(_) => Ok(work()),
     }
 }

@@ -19,7 +19,8 @@ pub use overlay::{
     Beacon, Change, DialReason, MAX_NEIGHBOURS, Overlay, OverlayTuning, Pin, Role, eligible, lot,
 };
 pub use roster::{
-    AddressError, Committee, Digest, Genesis, Keepers, Member, MemberAddress, MemberFault, Place,
-    Positions, Roster, RosterError, Schedule, SlotClock, Stakes, Standing, SuccessionError, Terms,
-    Votes, WithoutPosition, WitnessSet,
+    AddressError, ChangeKind, Committee, Digest, Edit, Genesis, Keepers, Member, MemberAddress,
+    MemberChange, MemberFault, MemberName, NameError, Place, Positions, Roster, RosterError,
+    Schedule, SlotClock, Stakes, Standing, SuccessionError, Terms, Votes, WithoutPosition,
+    WitnessSet,
 };

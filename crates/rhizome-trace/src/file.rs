@@ -1,4 +1,5 @@
-//! A trace, and its file: [`MAGIC`], the trace in the postcard format, and BLAKE3 of both.
+//! A trace, and its file: [`MAGIC`], the trace and its members' names in the postcard format, and BLAKE3 of all that.
+//! Files of 0.3.0 have no names.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,9 @@ pub struct Member {
     pub key: [u8; 32],
     /// Its address in the roster.
     pub address: String,
+    /// Its name in the roster.
+    #[serde(skip)]
+    pub name: Option<String>,
 }
 
 /// An event and its time.
@@ -72,7 +76,8 @@ impl Trace {
         let events: usize = self.chunks.iter().map(|chunk| chunk.bytes.len()).sum();
         let mut bytes = Vec::with_capacity(2 * events);
         bytes.extend(MAGIC);
-        let mut bytes = postcard::to_extend(self, bytes).expect("a trace is plain data");
+        let names = Vec::from_iter(self.members.iter().map(|member| &member.name));
+        let mut bytes = postcard::to_extend(&(self, names), bytes).expect("a trace is plain data");
         bytes.extend(blake3::hash(&bytes).as_bytes());
         bytes
     }
@@ -84,7 +89,14 @@ impl Trace {
         }
         let whole = bytes.split_last_chunk().filter(|(body, sum)| blake3::hash(body) == **sum);
         let body = whole.ok_or(TraceError::Damaged)?.0.strip_prefix(MAGIC);
-        body.and_then(|body| postcard::from_bytes(body).ok()).ok_or(TraceError::OtherVersion)
+        let parts = body.and_then(|body| postcard::take_from_bytes::<Self>(body).ok());
+        let (mut trace, rest) = parts.ok_or(TraceError::OtherVersion)?;
+        let names: Vec<Option<String>> = postcard::from_bytes(rest).unwrap_or_default();
+        for (member, name) in trace.members.iter_mut().zip(names) {
+            // No roster has such a name, but the file may be a stranger's.
+            member.name = name.filter(|name| !name.contains(char::is_control));
+        }
+        Ok(trace)
     }
 
     /// Decodes the events, oldest first. Those before [`from_us`](Self::from_us) are only the

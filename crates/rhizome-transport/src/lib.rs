@@ -21,6 +21,7 @@ mod error;
 mod host;
 mod memory;
 mod metrics;
+mod reloaded;
 mod runtime;
 #[doc(hidden)]
 pub mod sans_io;
@@ -34,15 +35,16 @@ pub use error::{
 pub use host::{Holdings, Host, Mesh};
 pub use memory::{Archive, Event, Events, Memory};
 pub use prometheus_client;
+pub use reloaded::Reloaded;
 pub use rhizome_mesh::{
-    Admission, Block, BlockHash, BlockName, EpochStatus, Equivocation, EvidenceError, Genesis,
-    Header, Height, Identity, Judge, Member, MemberAddress, MemberFault, PeerStatus, Pin,
-    Positions, PublicKey, Roster, RosterError, Schedule, SignedHeader, SlotClock, Standing,
-    WitnessSet,
+    Admission, Block, BlockHash, BlockName, ChangeKind, Edit, EpochStatus, Equivocation,
+    EvidenceError, Genesis, Header, Height, Identity, Judge, Member, MemberAddress, MemberChange,
+    MemberFault, MemberName, NameError, PeerStatus, Pin, Positions, PublicKey, Roster, RosterError,
+    Schedule, SignedHeader, SlotClock, Standing, WitnessSet,
 };
 pub use rhizome_net::SmallBuffers;
 pub use rhizome_trace::Trace;
-pub use runtime::{Bound, Closed, Driver, Queue, Reloaded, Remote, UnreachableMembers};
+pub use runtime::{Bound, Closed, Driver, Queue, Remote, UnreachableMembers};
 pub use sans_io::{Publish, Published};
 pub use status::{CutOffPeer, Peers, Status, WitnessAddress};
 pub use transport::Transport;

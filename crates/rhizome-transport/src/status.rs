@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use rhizome_mesh::{
-    CutOff, EpochStatus, MemberAddress, PeerStatus, PublicKey, Standing, Time, WithoutPosition,
+    CutOff, EpochStatus, MemberAddress, MemberName, PeerStatus, PublicKey, Standing, Time,
+    WithoutPosition,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,9 @@ pub struct Status {
     pub version: String,
     /// The node's key in the roster.
     pub key: PublicKey,
+    /// The node's name in the roster.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<MemberName>,
     /// The network's name.
     pub network: String,
     /// The digest of the node's roster. Nodes that hold the same roster show the same.
@@ -107,6 +111,9 @@ pub struct Status {
 pub struct WitnessAddress {
     /// The witness's key.
     pub key: PublicKey,
+    /// The witness's name in the roster.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<MemberName>,
     /// The witness's address.
     pub address: MemberAddress,
 }
@@ -128,6 +135,9 @@ pub struct Peers {
 pub struct CutOffPeer {
     /// The peer's key.
     pub key: PublicKey,
+    /// The peer's name in the roster.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<MemberName>,
     /// The peer's address, if the roster has one.
     pub address: Option<MemberAddress>,
     /// What the peer did.
@@ -157,6 +167,7 @@ impl Status {
         Self {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             key,
+            name: roster.name_of(&key).cloned(),
             network: roster.network().to_owned(),
             roster: roster.digest(),
             roster_error: driver.roster_error.clone(),
@@ -205,8 +216,9 @@ impl Status {
 fn addresses(epoch: &EpochStatus, roster: &Roster) -> impl Iterator<Item = WitnessAddress> {
     let keys = BTreeSet::from_iter(epoch.absent.iter().chain(&epoch.change_waits_for));
     keys.into_iter().filter_map(|&key| {
-        let address = &roster.member(roster.find(&key)?).address;
-        (!address.is_none()).then(|| WitnessAddress { key, address: address.clone() })
+        let member = roster.member(roster.find(&key)?);
+        let (name, address) = (member.name.clone(), member.address.clone());
+        (!address.is_none()).then_some(WitnessAddress { key, name, address })
     })
 }
 
@@ -249,6 +261,7 @@ impl Peers {
         let roster = driver.mesh.roster();
         let describe = |cut_off: &CutOff| CutOffPeer {
             key: cut_off.key,
+            name: roster.name_of(&cut_off.key).cloned(),
             address: roster
                 .find(&cut_off.key)
                 .map(|id| roster.member(id).address.clone())

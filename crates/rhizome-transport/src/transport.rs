@@ -153,15 +153,21 @@ impl<H: Host> Transport<H> {
         roster: Option<Roster>,
         pins: Option<Vec<Pin>>,
     ) -> Result<Reloaded, ReloadError> {
-        let entry = roster
-            .iter()
-            .try_for_each(|roster| crate::own_entry(&self.engine().identity, roster).map(drop));
-        self.ask(move |driver| {
-            let outcome = entry.map_err(Into::into).and_then(|()| driver.set_peers(roster, pins));
+        let outcome = self.ask(move |driver| {
+            let outcome = driver.set_peers(roster.as_ref(), pins);
             driver.roster_error = outcome.as_ref().err().map(ToString::to_string);
             outcome
-        })
-        .await?
+        });
+        Ok(outcome.await??.made())
+    }
+
+    /// What [`set_peers`](Self::set_peers) would return. Nothing changes.
+    pub async fn try_peers(
+        &self,
+        roster: Option<Roster>,
+        pins: Option<Vec<Pin>>,
+    ) -> Result<Reloaded, ReloadError> {
+        Ok(self.ask(move |driver| driver.try_peers(roster.as_ref(), pins)).await??.tried())
     }
 
     /// Waits until the node has neighbours and has caught up, and its host is ready.

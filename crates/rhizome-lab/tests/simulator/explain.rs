@@ -115,7 +115,7 @@ fn one_trace_shows_a_fault_of_the_node_itself_and_a_slow_producer() {
 #[test]
 fn a_delay_that_nothing_in_the_trace_accounts_for_is_not_blamed_on_anything() {
     let recorder = Recorder::new(1 << 20);
-    recorder.introduce(Member { id: 1, key: [1; 32], address: String::new() });
+    recorder.introduce(Member { id: 1, key: [1; 32], address: String::new(), name: None });
     recorder.state(Time::from_nanos(1000), None, &[]);
     let live =
         Stage::Live { producer: 0, bytes: 8 << 20, generations: 200, seeding_ms: 300, age_ms: 50 };

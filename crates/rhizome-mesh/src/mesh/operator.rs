@@ -104,6 +104,14 @@ impl<B: Backend> Mesh<B> {
         Ok(disowned)
     }
 
+    /// What [`set_peers`](Self::set_peers) would return, with the settings that it would lead to.
+    pub fn try_peers(&self, next: &Roster, pins: Vec<Pin>) -> Result<(Config, usize), ConfigError> {
+        let config = self.multicast.config.succeeded_by(next, pins)?;
+        let headers = self.table.newest_first().map(|entry| entry.header.fields());
+        let disowned = headers.filter(|header| !header.fits(&config.roster)).count();
+        Ok((config, disowned))
+    }
+
     /// Bans the members that are cut off, and counts the blocks that the roster disowns.
     pub(super) fn apply_roster(&mut self, now: Time) -> usize {
         for peer in self.multicast.around.scores.cut_off_members(&self.multicast.config.roster) {

@@ -14,9 +14,10 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use super::blocks::{UPLOAD_PATIENCE, parse_height, too_slow};
+use super::blocks::parse_height;
 use super::connections::Connection;
 use super::error::Refusal;
+use super::upload::{UPLOAD_PATIENCE, too_slow};
 use super::{Ctx, Parameter};
 use crate::{Admission, BlockHash, BlockName, PublicKey};
 

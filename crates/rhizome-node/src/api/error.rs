@@ -148,6 +148,10 @@ impl From<ReloadError> for Refusal {
             ReloadError::Config(ConfigError::Disowning { .. }) => {
                 Self::new(StatusCode::UNPROCESSABLE_ENTITY, "disowning", error)
             }
+            ReloadError::Disk(_) => Self::new(StatusCode::INSUFFICIENT_STORAGE, "disk", error),
+            ReloadError::InDoubt(_) => {
+                Self::new(StatusCode::SERVICE_UNAVAILABLE, "in_doubt", error)
+            }
             _ => Self::new(StatusCode::UNPROCESSABLE_ENTITY, "bad_roster", error),
         }
     }

@@ -7,7 +7,8 @@ use ed25519_dalek::VerifyingKey;
 use rhizome_codec::{Generators, POINT_BYTES, Trapdoor};
 use serde::{Deserialize, Serialize};
 
-use super::{MemberAddress, RosterError, WitnessSet, width_at};
+use super::changes::{Fields, write_fields};
+use super::{MemberAddress, MemberName, RosterError, WitnessSet, width_at};
 use crate::identity::Identity;
 use crate::link_proof::LinkProof;
 use crate::names::PublicKey;
@@ -16,6 +17,8 @@ use crate::names::PublicKey;
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
+    /// What `status` and `explain` call the member. The protocol never reads it.
+    pub name: Option<MemberName>,
     /// Where the others reach the member. With none it is [hidden](Standing::Hidden).
     #[serde(default)]
     pub address: MemberAddress,
@@ -135,6 +138,7 @@ impl Member {
 
     pub(super) fn of_keys(key: PublicKey, link_key: [u8; 32]) -> Self {
         Self {
+            name: None,
             address: MemberAddress::default(),
             key,
             link_key,
@@ -163,34 +167,38 @@ impl Member {
     /// The entry as it stands in a roster file.
     pub fn to_toml(&self) -> String {
         let mut text = "[[member]]\n".to_owned();
-        if !self.address.is_none() {
-            text += &format!("address = \"{}\"\n", self.address);
+        write_fields(&mut text, self.fields());
+        text
+    }
+
+    pub(super) fn fields(&self) -> Fields {
+        let in_hex = |bytes: &[u8]| format!("\"{}\"", hex::encode(bytes));
+        let mut fields = Fields::new();
+        if let Some(name) = &self.name {
+            fields.push(("name", toml::Value::from(name.to_string()).to_string()));
         }
-        text += &format!(
-            "key = \"{}\"\nlink_key = \"{}\"\n",
-            hex::encode(self.key),
-            hex::encode(self.link_key)
-        );
-        text.extend(self.link_proof.map(|proof| format!("link_proof = \"{proof}\"\n")));
+        if !self.address.is_none() {
+            fields.push(("address", format!("\"{}\"", self.address)));
+        }
+        fields.extend([("key", in_hex(&self.key.0)), ("link_key", in_hex(&self.link_key))]);
+        fields.extend(self.link_proof.map(|proof| ("link_proof", format!("\"{proof}\""))));
         if self.salt != Self::NO_SALT {
-            text += &format!("salt = \"{}\"\n", hex::encode(self.salt));
+            fields.push(("salt", in_hex(&self.salt)));
         }
         if self.stake != Self::DEFAULT_STAKE {
-            text += &format!("stake = {}\n", self.stake);
+            fields.push(("stake", self.stake.to_string()));
         }
         if self.producer {
-            text +=
-                &format!("producer = true\ngenerators = \"{}\"\n", hex::encode(&self.generators));
+            fields.extend([("producer", "true".into()), ("generators", in_hex(&self.generators))]);
         }
-        for (name, height) in [("first", self.first_height), ("last", self.last_height)] {
-            text.extend(height.map(|height| format!("{name}_height = {height}\n")));
-        }
+        fields.extend(self.first_height.map(|height| ("first_height", height.to_string())));
+        fields.extend(self.last_height.map(|height| ("last_height", height.to_string())));
         if !self.witnesses.is_empty() {
             let keys: Vec<_> =
                 self.witnesses.iter().map(|key| format!("    \"{key}\",\n")).collect();
-            text += &format!("witnesses = [\n{}]\n", keys.concat());
+            fields.push(("witnesses", format!("[\n{}]", keys.concat())));
         }
-        text
+        fields
     }
 
     /// Whether the member is a producer whose term includes `height`.

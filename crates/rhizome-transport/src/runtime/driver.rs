@@ -10,20 +10,19 @@ use rhizome_link::Time;
 use rhizome_mesh::Height;
 use rhizome_mesh::{
     Allowance, Block, BlockName, Done, Event, Fetched, Job, NoBlock, Pin, Ristretto, Roster,
-    Standing,
 };
 use rhizome_net::Socket;
-use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tracing::{debug, info, warn};
+use tracing::debug;
 
 use super::clock::{Arrivals, Clock};
 use super::engine::{Engine, Message, Remote};
 use super::fetching::Fetching;
 use super::mailbox::Mailbox;
 use super::network::Network;
+use crate::reloaded::Succession;
 use crate::sans_io::{Dispatcher, Environment, Outcome, Repeat, Vitals};
-use crate::{Host, Mesh, NotReady, Publish, PublishError, ReloadError};
+use crate::{Host, Mesh, NotReady, Publish, PublishError, ReloadError, own_entry};
 
 type Reply = oneshot::Sender<Result<Outcome, PublishError>>;
 
@@ -44,28 +43,6 @@ pub struct Driver<H: Host> {
     fetching: Fetching,
     /// Room for the datagrams that are being sent.
     out: Vec<u8>,
-}
-
-/// What a new roster or new pins changed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reloaded {
-    /// The roster's [digest](Roster::digest).
-    pub roster: String,
-    /// How many members the roster has.
-    pub members: usize,
-    /// How many keys are new.
-    pub joined: usize,
-    /// How many are gone.
-    pub left: usize,
-    /// How many have another address.
-    pub moved: usize,
-    /// How many of the blocks that the node knows it would not admit. Nodes that missed those can no
-    /// longer fetch them; a producer's `last_height` avoids this.
-    pub disowned: usize,
-    /// How many pins the node has now.
-    pub pins: usize,
-    /// What the roster makes of the node itself.
-    pub standing: Standing,
 }
 
 impl<H: Host> Driver<H> {
@@ -147,45 +124,45 @@ impl<H: Host> Driver<H> {
         self.fetching.begin(self.now(), &mut self.mesh, name)
     }
 
+    /// What [`set_peers`](Self::set_peers) would return.
+    pub(crate) fn try_peers(
+        &self,
+        next: Option<&Roster>,
+        pins: Option<Vec<Pin>>,
+    ) -> Result<Succession, ReloadError> {
+        let (old, pins) = (self.mesh.roster().clone(), self.check_peers(next, pins)?);
+        let (new, disowned) = self.mesh.try_peers(next.unwrap_or(&old), pins)?;
+        Ok(Succession { old, new, disowned, next_height: self.next_height() })
+    }
+
     pub(crate) fn set_peers(
         &mut self,
-        next: Option<Roster>,
+        next: Option<&Roster>,
         pins: Option<Vec<Pin>>,
-    ) -> Result<Reloaded, ReloadError> {
-        let old = self.mesh.roster().clone();
-        let pins = pins.unwrap_or_else(|| self.mesh.config().pins.clone());
-        let disowned = self.mesh.set_peers(self.now(), next.as_ref().unwrap_or(&old), pins)?;
-        let new = self.mesh.roster();
-        *self.engine.roster.lock() = new.clone();
-        self.network.set_contacts(self.mesh.config());
+    ) -> Result<Succession, ReloadError> {
+        let (old, pins) = (self.mesh.roster().clone(), self.check_peers(next, pins)?);
+        let disowned = self.mesh.set_peers(self.now(), next.unwrap_or(&old), pins)?;
+        let new = self.mesh.config().clone();
+        *self.engine.roster.lock() = new.roster.clone();
+        self.network.set_contacts(&new);
+        Ok(Succession { old, new, disowned, next_height: self.next_height() })
+    }
 
-        let stayed: Vec<_> =
-            old.ids().filter(|&id| new.find(&old.member(id).key).is_some()).collect();
-        let has_moved = |id| old.member(id).address != new.member(id).address;
-        let change = Reloaded {
-            roster: new.digest(),
-            members: new.len(),
-            joined: new.len() - stayed.len(),
-            left: old.len() - stayed.len(),
-            moved: stayed.iter().filter(|&&id| has_moved(id)).count(),
-            disowned,
-            pins: self.mesh.config().pins.len(),
-            standing: new.standing_of(&self.engine.identity.key()),
-        };
-        let Reloaded { ref roster, members, joined, left, moved, pins, standing, .. } = change;
-        info!(roster, members, joined, left, moved, pins, ?standing, "took a roster");
-        if disowned > 0 {
-            warn!(
-                disowned,
-                "the roster disowns recent blocks; nodes that missed them cannot fetch them"
-            );
+    /// Checks this node's entry in a new roster, and returns the pins that go with the change.
+    fn check_peers(
+        &self,
+        next: Option<&Roster>,
+        pins: Option<Vec<Pin>>,
+    ) -> Result<Vec<Pin>, ReloadError> {
+        if let Some(next) = next {
+            own_entry(&self.engine.identity, next)?;
         }
-        if new.find(&self.engine.identity.key()).is_some_and(has_moved) {
-            warn!(
-                "the roster gives this node another address; it listens where it did until it restarts"
-            );
-        }
-        Ok(change)
+        Ok(pins.unwrap_or_else(|| self.mesh.config().pins.clone()))
+    }
+
+    fn next_height(&self) -> u64 {
+        let newest = self.mesh.status().newest_known.unwrap_or(Height::ZERO);
+        newest.plus(1).0.max(self.mesh.roster().first_height())
     }
 
     pub(super) fn run(mut self, mailbox: Mailbox<Message<H>>) {

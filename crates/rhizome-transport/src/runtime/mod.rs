@@ -9,7 +9,7 @@ mod network;
 mod queue;
 mod traces;
 
-pub use self::driver::{Driver, Reloaded};
+pub use self::driver::Driver;
 pub(crate) use self::engine::Engine;
 pub use self::engine::{Bound, Remote};
 pub use self::network::UnreachableMembers;

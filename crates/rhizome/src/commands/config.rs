@@ -7,7 +7,8 @@ use std::process::ExitCode;
 
 use rhizome_mesh::{Offer, WithoutPosition};
 use rhizome_node::{
-    Config, OpenError, Settings, SmallBuffers, Standing, StartError, UnreachableMembers,
+    Config, OpenError, RosterSource, Settings, SmallBuffers, Standing, StartError,
+    UnreachableMembers,
 };
 
 use super::status::role;
@@ -58,6 +59,17 @@ pub fn run(Args { action: Action::Check { options, disown } }: Args) -> anyhow::
         roster.len(),
         roster.producers().len(),
     )?;
+    match config.roster_source {
+        RosterSource::Operator => {}
+        RosterSource::Client => writeln!(
+            stdout(),
+            "# A client gave that roster. It outranks the roster file until the file is edited."
+        )?,
+        RosterSource::EditedFile => writeln!(
+            stderr(),
+            "warning: the roster file has been edited, and will replace the roster that a client gave"
+        )?,
+    }
     let (version, Offer { oldest, newest, .. }) = (env!("CARGO_PKG_VERSION"), Offer::CURRENT);
     writeln!(stdout(), "# Release {version} links by protocol versions {oldest} to {newest}.")?;
     match config.opening() {

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use rhizome_mesh::{Identity, Member, MemberAddress, Pin, Roster};
+use rhizome_mesh::{Identity, Member, MemberAddress, MemberName, Pin, Roster};
 use rhizome_node::DEFAULT_PORT;
 use zeroize::Zeroizing;
 
@@ -22,6 +22,9 @@ pub struct Args {
     /// Make no key, and print the entry for this key file.
     #[arg(long, value_name = "FILE", conflicts_with = "out")]
     existing: Option<PathBuf>,
+    /// What `status` and `explain` should call this member.
+    #[arg(long, conflicts_with = "pin")]
+    name: Option<MemberName>,
     /// Make the entry a producer's.
     #[arg(long)]
     producer: bool,
@@ -60,6 +63,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     } else {
         Member::relay(&identity, address.clone())
     };
+    let member = Member { name: args.name, ..member };
     member.check(args.mtu).context("no roster would take this entry")?;
     let entry = if args.pin {
         format!("[[pin]]\n{}", toml::to_string(&Pin::of(&identity, address))?)

@@ -1,11 +1,12 @@
 //! `rhizome reload`
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::process::ExitCode;
 
-use rhizome_node::{Reloaded, Standing};
+use rhizome_node::{ChangeKind, Edit, Reloaded, Standing};
 use ureq::http::Method;
 
+use super::status::named;
 use crate::client::{Client, parse};
 use crate::output::stdout;
 
@@ -20,27 +21,70 @@ pub struct Args {
     /// Reload although the roster disowns blocks that the node holds. Nodes that lack those can never fetch them.
     #[arg(long)]
     disown: bool,
+    /// Only say what would change, or why the node would refuse.
+    #[arg(long)]
+    dry_run: bool,
 }
 
-pub fn run(Args { client, disown }: Args) -> anyhow::Result<ExitCode> {
-    let query = if disown { "?disown=true" } else { "" };
-    let answer = client.send(Method::POST, &format!("/v1/roster/reload{query}"), &[])?;
-    let Reloaded { roster, members, joined, left, moved, disowned, pins, standing } =
-        parse(answer)?;
+pub fn run(Args { client, disown, dry_run }: Args) -> anyhow::Result<ExitCode> {
+    // An earlier release refuses an option that it does not know, so only those that are on are sent.
+    let options = [(disown, "disown=true"), (dry_run, "dry_run=true")];
+    let query = Vec::from_iter(options.iter().filter(|(is_on, _)| *is_on).map(|(_, text)| *text));
+    let path = format!("/v1/roster/reload?{}", query.join("&"));
+    print(&mut stdout(), &parse(client.send(Method::POST, &path, &[])?)?)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print(out: &mut impl Write, reloaded: &Reloaded) -> io::Result<()> {
+    let Reloaded { ref roster, members, joined, left, moved, disowned, pins, .. } = *reloaded;
+    if reloaded.dry_run {
+        writeln!(out, "dry run: nothing has changed; a reload would give this")?;
+    }
     writeln!(
-        stdout(),
+        out,
         "roster {roster}: {members} members, {joined} joined, {left} left, {moved} moved"
     )?;
-    if standing == Standing::Follower {
-        writeln!(stdout(), "this node is not a member, and follows through {pins} pins")?;
+    if reloaded.standing == Standing::Follower {
+        writeln!(out, "this node is not a member, and follows through {pins} pins")?;
     } else if pins > 0 {
-        writeln!(stdout(), "this node has {pins} pins")?;
+        writeln!(out, "this node has {pins} pins")?;
     }
     if disowned > 0 {
-        writeln!(
-            stdout(),
-            "it disowns {disowned} recent blocks, which no node can fetch any more"
-        )?;
+        writeln!(out, "it disowns {disowned} recent blocks, which no node can fetch any more")?;
     }
-    Ok(ExitCode::SUCCESS)
+    if reloaded.dry_run {
+        print_changes(out, reloaded)?;
+    }
+    Ok(())
+}
+
+fn print_changes(out: &mut impl Write, reloaded: &Reloaded) -> io::Result<()> {
+    if reloaded.other_witnesses {
+        writeln!(out, "it asks for other witnesses or stakes")?;
+    }
+    if reloaded.reordered {
+        writeln!(out, "it has the producers in another order")?;
+    }
+    for edit in &reloaded.settings {
+        writeln!(out, "setting  {}", describe(edit))?;
+    }
+    for member in &reloaded.changes {
+        let who = named(member.key, member.name.as_ref());
+        match member.change {
+            ChangeKind::Joined => writeln!(out, "joins    {who}")?,
+            ChangeKind::Left => writeln!(out, "leaves   {who}")?,
+            ChangeKind::Edited => {
+                let edits = Vec::from_iter(member.edits.iter().map(describe));
+                writeln!(out, "changes  {who}: {}", edits.join(", "))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn describe(Edit { field, from, to }: &Edit) -> String {
+    const LONGEST_SHOWN: usize = 400;
+    let [from, to] = [from, to].map(|value| value.as_deref().unwrap_or("none"));
+    let text = format!("{field} from {from} to {to}");
+    if text.len() > LONGEST_SHOWN || text.contains('\n') { field.clone() } else { text }
 }

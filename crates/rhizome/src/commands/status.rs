@@ -1,10 +1,11 @@
 //! `rhizome status`
 
+use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
 use rhizome_explain::Cause;
-use rhizome_node::{CutOffPeer, PeerStatus, Peers, Standing, Status};
+use rhizome_node::{CutOffPeer, MemberName, PeerStatus, Peers, Standing, Status};
 use serde::Serialize;
 
 use super::witnesses;
@@ -157,7 +158,7 @@ fn blame(neighbours: &[PeerStatus]) -> Vec<String> {
     let mut neighbours = Vec::from_iter(neighbours);
     neighbours.sort_by(|a, b| a.trust.total_cmp(&b.trust));
     let fault = |peer: &PeerStatus| {
-        let PeerStatus { address, trust, .. } = *peer;
+        let (address, trust) = (label(peer), peer.trust);
         if loss(peer) > HEAVY_LOSS {
             return Some(format!(
                 "the link to {address} loses {:.0} % of its packets",
@@ -185,7 +186,7 @@ fn rate_limits(uplink: f32, downlink: Option<f32>, neighbours: &[PeerStatus]) ->
     // One link carries about a sixth of a block.
     notes.extend(neighbours.iter().filter_map(|peer| {
         let mbit = peer.path_mbit.filter(|&mbit| mbit < ENOUGH_MBIT / 6.0)?;
-        Some(format!("the path from {} is congested, and brings {mbit:.0} Mbit/s", peer.address))
+        Some(format!("the path from {} is congested, and brings {mbit:.0} Mbit/s", label(peer)))
     }));
     notes
 }
@@ -207,10 +208,19 @@ fn narrow_paths(neighbours: &[PeerStatus]) -> Vec<String> {
         )];
     }
     let describe = |peer: &&PeerStatus| match peer.fragmented_out {
-        0 => format!("the path from {} has {COST}", peer.address),
-        _ => format!("the path to {} ({} bytes) has {COST}", peer.address, peer.mtu),
+        0 => format!("the path from {} has {COST}", label(peer)),
+        _ => format!("the path to {} ({} bytes) has {COST}", label(peer), peer.mtu),
     };
     narrow.iter().map(describe).collect()
+}
+
+/// A key or an address, with the member's name if it has one.
+pub fn named(id: impl Display, name: Option<&MemberName>) -> String {
+    name.map_or_else(|| id.to_string(), |name| format!("{id} ({name})"))
+}
+
+fn label(peer: &PeerStatus) -> String {
+    named(peer.address, peer.name.as_ref())
 }
 
 /// What to call a node.
@@ -237,6 +247,9 @@ fn print_status(out: &mut impl Write, status: &Status, problems: &[String]) -> i
     };
     let heights: Vec<_> = status.heights.iter().map(run).collect();
     writeln!(out, "node     {role} in {}, up {} s", status.network, status.uptime_s)?;
+    if let Some(name) = &status.name {
+        writeln!(out, "name     {name}")?;
+    }
     writeln!(out, "key      {}", hex::encode(status.key))?;
     writeln!(out, "roster   {}, {} members", status.roster, status.members)?;
     witnesses::print(out, status)?;
@@ -285,6 +298,7 @@ fn print_peers(out: &mut impl Write, peers: &Peers) -> io::Result<()> {
             Standing::Hidden => "  pinned, hidden",
             Standing::Follower => "  pinned, follower",
         };
+        let note = named(note, peer.name.as_ref());
         writeln!(
             out,
             "{:<24} {:.8} {:>7.1} {:>7.0}% {:>8.0}% {:>9.1} {:>9.1} {:>6.2}{note}",
@@ -298,12 +312,12 @@ fn print_peers(out: &mut impl Write, peers: &Peers) -> io::Result<()> {
             peer.trust,
         )?;
     }
-    for CutOffPeer { key, address, reason, bad_pieces } in &peers.cut_off {
+    for CutOffPeer { key, name, address, reason, bad_pieces } in &peers.cut_off {
         let place =
             address.as_ref().map_or(", which has no address in the roster".into(), |address| {
                 format!(" at {address}")
             });
-        writeln!(out, "\ncut off  {}{place}", hex::encode(key))?;
+        writeln!(out, "\ncut off  {}{place}", named(key, name.as_ref()))?;
         writeln!(out, "         after {bad_pieces} bad pieces: {reason}")?;
     }
     Ok(())
@@ -320,6 +334,7 @@ mod tests {
             fragmented_in: 0,
             fragmented_out: 0,
             key: String::new(),
+            name: None,
             standing: Standing::Public,
             pinned: false,
             address: ([10, 0, 0, host], 7400).into(),

@@ -4,6 +4,8 @@ use std::io::{self, Write};
 
 use rhizome_node::{EpochStatus, PublicKey, Status};
 
+use super::status::named;
+
 /// As long as a `PUT` waits for its receipts.
 const STALLED_AFTER_S: u64 = 10;
 
@@ -56,7 +58,7 @@ pub fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
 
 fn name(status: &Status, key: &PublicKey) -> String {
     match status.witness_addresses.iter().find(|known| known.key == *key) {
-        Some(known) => format!("{key} at {}", known.address),
+        Some(known) => format!("{key} at {}", named(&known.address, known.name.as_ref())),
         None => format!("{key}, which has no address in the roster"),
     }
 }

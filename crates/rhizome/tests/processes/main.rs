@@ -30,6 +30,7 @@ mod pins;
 mod position;
 mod proxy;
 mod python;
+mod roster_api;
 mod stalled_log;
 mod succession;
 mod token;

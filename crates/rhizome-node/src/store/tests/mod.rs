@@ -13,6 +13,8 @@ mod formats;
 mod full_disk;
 pub mod fuzz;
 #[cfg(test)]
+mod given_roster;
+#[cfg(test)]
 mod migration;
 #[cfg(test)]
 mod real_disk;

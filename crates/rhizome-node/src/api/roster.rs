@@ -1,0 +1,73 @@
+//! `GET` and `PUT /v1/roster`, and `POST /v1/roster/reload`
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+use super::Ctx;
+use super::blocks::{SYNC_PATIENCE, bad_query};
+use super::error::Refusal;
+use super::upload::{Upload, too_large};
+use crate::membership::aside;
+use crate::{ReloadOptions, Reloaded, Stopped};
+
+/// Room for 10,000 producers at the usual MTU, or for the most members that a roster can have.
+const MAX_BYTES: usize = 32 << 20;
+
+type Options = Result<Query<ReloadOptions>, QueryRejection>;
+
+#[derive(Default)]
+pub struct Rosters {
+    /// The digest and the text of the roster that was last asked for. All its readers share the one copy.
+    text: Mutex<(String, Bytes)>,
+    /// Bounds the tasks that outlive their requests to one.
+    change: Arc<Mutex<()>>,
+}
+
+pub async fn get(State(context): Ctx) -> Result<impl IntoResponse, Refusal> {
+    let mut last = context.rosters.text.lock().await;
+    let roster = context.node.roster();
+    if last.0 != roster.digest() {
+        *last = aside(move || (roster.digest(), roster.to_toml().into())).await?;
+    }
+    Ok(([(header::CONTENT_TYPE, "application/toml")], last.1.clone()))
+}
+
+pub async fn put(
+    State(context): Ctx,
+    options: Options,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Reloaded>, Refusal> {
+    let upload = Upload::read(&context.uploads, &headers, body, MAX_BYTES).await?;
+    let Query(options) = options.map_err(bad_query)?;
+    let Upload { bytes, room } = upload.ok_or_else(|| too_large("a roster", MAX_BYTES))?;
+    let change = async {
+        let (turn, node) =
+            (context.rosters.change.clone().lock_owned().await, context.node.clone());
+        // In a task, or a client that hung up could leave its roster saved and not in force.
+        tokio::spawn(async move {
+            let _held = (turn, room);
+            node.give_roster(bytes, options).await
+        })
+        .await
+    };
+    let outcome = timeout(SYNC_PATIENCE, change).await.map_err(|_| {
+        let message = "the disk is slow, and the roster may still be taken; put it again";
+        Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "slow_disk", message)
+    })?;
+    Ok(Json(outcome.map_err(|_| Stopped)??))
+}
+
+pub async fn reload(State(context): Ctx, options: Options) -> Result<Json<Reloaded>, Refusal> {
+    let Query(options) = options.map_err(bad_query)?;
+    Ok(Json(context.node.reload_with(options).await?))
+}

@@ -1,0 +1,99 @@
+//! The file `roster`: the last roster that a client gave the node, which outranks the roster file until that is edited.
+//!
+//! The node never writes the operator's file, which may be read-only or shared with other nodes.
+//!
+//! ```text
+//! # checksum BLAKE3 OF ALL LATER LINES
+//! # replaces EDITION OF THE ROSTER FILE
+//! THE ROSTER
+//! ```
+
+use std::io::{self, ErrorKind};
+
+use super::Disk;
+
+const MAX_BYTES: usize = 64 << 20;
+
+/// A hash of what a roster file says. Comments, spacing and line ends do not count, so that saving the file anew does not
+/// take a node back to the validators of long ago.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Edition(blake3::Hash);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GivenRoster {
+    /// The roster file as it was when the client gave this roster.
+    pub replaces: Edition,
+    pub text: String,
+}
+
+pub enum SaveError {
+    /// A start finds what it would have found before.
+    NotSaved(io::Error),
+    /// A start may find the new roster or the old.
+    InDoubt(io::Error),
+}
+
+impl Edition {
+    pub fn of(file: &[u8]) -> Self {
+        let table = toml::from_slice::<toml::Table>(file).ok();
+        let Some(mut value) = table.and_then(|table| serde_json::to_value(table).ok()) else {
+            return Self(blake3::hash(file));
+        };
+        // Another crate in the build may make maps keep their order.
+        value.sort_all_objects();
+        Self(blake3::hash(value.to_string().as_bytes()))
+    }
+}
+
+impl GivenRoster {
+    pub const FILE: &str = "roster";
+
+    /// A damaged file is an error, because the roster file in its place may be far out of date.
+    pub fn read(disk: &dyn Disk) -> io::Result<Option<Self>> {
+        let damaged = || io::Error::new(ErrorKind::InvalidData, "it is damaged");
+        match disk.read(Self::FILE, MAX_BYTES) {
+            Ok(bytes) => Self::parse(&bytes).map(Some).ok_or_else(damaged),
+            Err(error) => match error.kind() {
+                ErrorKind::NotFound | ErrorKind::NotADirectory => Ok(None),
+                // This user can start no node on the directory, and only looks at the settings.
+                ErrorKind::PermissionDenied if disk.list("").is_err() => Ok(None),
+                _ => Err(error),
+            },
+        }
+    }
+
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        let (checksum, rest) = hash_line(str::from_utf8(bytes).ok()?, "# checksum ")?;
+        let (edition, text) = hash_line(rest, "# replaces ")?;
+        let is_whole = checksum == blake3::hash(rest.as_bytes());
+        is_whole.then(|| Self { replaces: Edition(edition), text: text.into() })
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let rest = format!("# replaces {}\n{}", self.replaces.0, self.text);
+        format!("# checksum {}\n{rest}", blake3::hash(rest.as_bytes())).into()
+    }
+
+    pub fn save(&self, disk: &dyn Disk) -> Result<(), SaveError> {
+        if let Err(error) = disk.replace(Self::FILE, &self.to_bytes()) {
+            // A rename that fails may have taken place.
+            return Err(match Self::read(disk) {
+                Ok(found) if found.as_ref() != Some(self) => SaveError::NotSaved(error),
+                _ => SaveError::InDoubt(error),
+            });
+        }
+        disk.sync_dir("").map_err(SaveError::InDoubt)
+    }
+
+    /// Removes a roster that an edit of the file has outranked. Otherwise undoing that edit would bring it back.
+    pub fn remove(disk: &dyn Disk) -> io::Result<()> {
+        disk.remove(Self::FILE)?;
+        disk.sync_dir("")
+    }
+}
+
+/// The hash on the first line, and the other lines.
+fn hash_line<'a>(text: &'a str, prefix: &str) -> Option<(blake3::Hash, &'a str)> {
+    let (hash, rest) = text.strip_prefix(prefix)?.split_once('\n')?;
+    Some((hash.parse().ok()?, rest))
+}

@@ -1,0 +1,210 @@
+//! The roster over HTTP, dry runs, and members' names.
+
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+use std::{fs, thread};
+
+use rhizome_node::{Member, Roster, Schedule};
+use rustix::process::{Resource, Rlimit, Signal, prlimit};
+use serde_json::json;
+
+use crate::bad_input::assert_refused;
+use crate::commands::{client, text};
+use crate::membership::{laid_out, reload, roster, roster_file, start_with};
+use crate::network::{Answer, Network, Node, edit, eventually};
+
+/// The first `running` of `nodes` are the members, and are ready.
+fn started(nodes: usize, running: usize) -> (Network, Vec<Member>) {
+    let (mut network, members) = laid_out(nodes, |_| {});
+    let running = &mut network.nodes[..running];
+    let first = all(&members[..running.len()]);
+    running.iter_mut().for_each(|node| start_with(node, &first));
+    running.iter().for_each(Node::await_ready);
+    (network, members)
+}
+
+fn all(members: &[Member]) -> Roster {
+    roster(Schedule::Any, members, &Vec::from_iter(0..members.len()))
+}
+
+fn named(member: &Member, name: &str) -> Member {
+    Member { name: Some(name.parse().unwrap()), ..member.clone() }
+}
+
+fn put(node: &Node, query: &str, body: impl AsRef<[u8]>) -> Answer {
+    node.request("PUT", &format!("/v1/roster{query}"), &[], body.as_ref())
+}
+
+fn in_force(node: &Node) -> Roster {
+    let roster = Roster::from_bytes(&node.get("/v1/roster").body).unwrap();
+    assert_eq!(node.get("/v1/status").json()["roster"], roster.digest());
+    roster
+}
+
+fn after_restart(node: &mut Node) -> Roster {
+    node.kill();
+    node.start();
+    in_force(node)
+}
+
+#[test]
+fn a_dry_run_gives_the_answer_of_the_real_call_and_changes_nothing() {
+    let (mut network, mut members) = started(5, 4);
+    network.spread([1]);
+    let (node, first) = (&mut network.nodes[1], all(&members[..4]));
+    members[2] = Member { stake: 2, ..named(&members[2], "Two") };
+    let next = roster(Schedule::Any, &members, &[0, 1, 2, 4]).with_horizon(9.try_into().unwrap());
+    let mut tried = put(node, "?dry_run=true", next.to_toml()).json();
+    let edits = json!([
+        {"field": "name", "from": null, "to": "\"Two\""},
+        {"field": "stake", "from": "1", "to": "2"},
+    ]);
+    let changes = json!([
+        {"key": members[2].key, "name": "Two", "change": "edited", "edits": edits},
+        {"key": members[4].key, "name": null, "change": "joined", "edits": []},
+        {"key": members[3].key, "name": null, "change": "left", "edits": []},
+    ]);
+    assert_eq!(tried["changes"], changes);
+    assert_eq!(tried["settings"], json!([{"field": "horizon", "from": null, "to": "9"}]));
+    assert_eq!([&tried["dry_run"], &tried["other_witnesses"]], [true, true]);
+
+    fs::write(roster_file(node), next.to_toml()).unwrap();
+    let said = text(&mut client(node, &["reload", "--dry-run"]));
+    for part in ["1 joined, 1 left", "(Two): name from none to \"Two\", stake from 1 to 2"] {
+        assert!(said.contains(part), "{said}");
+    }
+    fs::write(roster_file(node), "network =").unwrap();
+    assert_refused(&mut client(node, &["reload", "--dry-run"]), "line 1");
+    assert!(node.get("/v1/status").json()["roster_error"].is_null());
+    fs::write(roster_file(node), first.to_toml()).unwrap();
+    assert!(in_force(node) == first && after_restart(node) == first);
+
+    tried["dry_run"] = false.into();
+    assert_eq!(put(node, "", next.to_toml()).json(), tried);
+    assert!(in_force(node) == next && after_restart(node) == next);
+}
+
+#[test]
+fn a_refused_roster_changes_nothing_and_a_dry_run_gives_the_same_reason() {
+    let (mut network, members) = started(3, 3);
+    network.spread([1]);
+    let (node, first) = (&mut network.nodes[1], all(&members));
+    let good = first.to_toml();
+    let with = |line: &str| format!("{good}{line}\n").into_bytes();
+    let utf_16 = format!("\u{feff}{good}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for (body, error, because) in [
+        (vec![], "bad_roster", "missing field `network`"),
+        (utf_16, "bad_roster", "not UTF-8"),
+        (with("stake = -1"), "bad_roster", "line "),
+        (with(r#"name = "\u001b[2J""#), "bad_roster", "control character U+001B"),
+        (with(r#"name = "a\u202eb""#), "bad_roster", "control character U+202E"),
+        (with(r#""\u001b[2J" = 1"#), "bad_roster", "unknown field ` [2J`"),
+        (with(&format!("name = '{}'", "x".repeat(81))), "bad_roster", "1 to 80 characters"),
+        (good.replace("\"test\"", "\"other\"").into(), "bad_roster", "another network"),
+        (roster(Schedule::Any, &members, &[0, 2]).to_toml().into(), "bad_roster", "pin"),
+        (good.replace("= 1048576", "= 9").into(), "disowning", "disowns 1 blocks"),
+    ] {
+        let refusal = put(node, "", &body).assert_error(422, error);
+        assert!(refusal["message"].as_str().unwrap().contains(because), "{refusal}");
+        assert_eq!(put(node, "?dry_run=true", &body).json(), refusal);
+    }
+    let disowning = put(node, "?dry_run=true&disown=true", good.replace("= 1048576", "= 9"));
+    assert_eq!(disowning.json()["disowned"], 1);
+
+    let next = with("name = 'Three'");
+    for query in ["?dryrun=true", "?dry_run=maybe", "?dry_run"] {
+        put(node, query, &next).assert_error(400, "bad_query");
+    }
+    put(node, "", vec![b' '; (32 << 20) + 1]).assert_error(413, "too_large");
+    let compressed = [("content-encoding", "gzip")];
+    node.request("PUT", "/v1/roster", &compressed, &next).assert_error(415, "encoded");
+    node.request_as_stranger("PUT", "/v1/roster", &[], &next).assert_error(401, "unauthorized");
+    let short_files = Rlimit { current: Some(500), maximum: Some(500) };
+    prlimit(Some(node.pid()), Resource::Fsize, short_files).unwrap();
+    put(node, "", &next).assert_error(507, "disk");
+    assert!(node.get("/v1/status").json()["roster_error"].is_null());
+    assert!(in_force(node) == first && after_restart(node) == first);
+}
+
+#[test]
+fn a_roster_that_was_put_outranks_the_file_until_that_is_edited() {
+    let (mut network, members) = started(1, 1);
+    let node = &mut network.nodes[0];
+    let [given, edited] = ["given", "edited"].map(|name| all(&[named(&members[0], name)]));
+    let from_windows = |roster: &Roster| {
+        format!("\u{feff}# Our validators\n{}\n", roster.to_toml()).replace('\n', "\r\n")
+    };
+    for by_reload in [true, false] {
+        assert_eq!(put(node, "", from_windows(&given)).status, 200);
+        fs::write(roster_file(node), from_windows(&all(&members))).unwrap();
+        text(&mut client(node, &["reload"]));
+        assert!(in_force(node) == given && after_restart(node) == given);
+
+        if by_reload {
+            reload(node, &edited);
+        } else {
+            fs::write(roster_file(node), from_windows(&edited)).unwrap();
+            after_restart(node);
+        }
+        assert_eq!(in_force(node), edited);
+        fs::write(roster_file(node), all(&members).to_toml()).unwrap();
+        assert_eq!(after_restart(node), all(&members), "undoing the edit brings nothing back");
+    }
+
+    assert_eq!(put(node, "", given.to_toml()).status, 200);
+    node.kill();
+    edit(&node.path("roster"), |bytes| bytes.truncate(bytes.len() - 1));
+    assert_refused(&mut node.command(), "it is damaged; put the present roster in the roster file");
+}
+
+#[test]
+fn a_kill_during_puts_leaves_the_last_roster_that_was_accepted_or_the_next() {
+    let (mut network, members) = started(1, 1);
+    let numbered = |number: u64| all(&[named(&members[0], &number.to_string())]);
+    let (node, accepted) = (&mut network.nodes[0], AtomicU64::new(0));
+    for round in 0..10 {
+        let (url, before) = (format!("http://{}/v1/roster", node.files.api), accepted.load(SeqCst));
+        let put = |roster: Roster| {
+            let request = ureq::put(&url).config().proxy(None).build();
+            request.header("authorization", node.bearer()).send(roster.to_toml())
+        };
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                while put(numbered(accepted.load(SeqCst) + 1)).is_ok() {
+                    accepted.fetch_add(1, SeqCst);
+                }
+            });
+            eventually("one is accepted", || (accepted.load(SeqCst) > before).then_some(()));
+            thread::sleep(Duration::from_micros(round * 700));
+            node.signal(Signal::KILL);
+        });
+        let last = accepted.load(SeqCst);
+        assert!([numbered(last), numbered(last + 1)].contains(&after_restart(node)));
+    }
+}
+
+#[test]
+fn names_are_shown_as_text_and_make_no_new_epoch() {
+    let (network, members) = started(3, 3);
+    network.nodes.iter().for_each(|node| node.await_office(3));
+    let node = &network.nodes[1];
+    let epoch = || node.get("/v1/status").json()["epoch"]["hash"].take();
+    let (before, names) = (epoch(), ["Zürich \"0\" \\", "<script>1</script> & co", "二"]);
+    let next = all(&[0, 1, 2].map(|index| named(&members[index], names[index])));
+    for node in &network.nodes {
+        assert_eq!(put(node, "", next.to_toml()).json()["other_witnesses"], false);
+        assert_eq!(node.get("/v1/status").json()["epoch"]["is_changing"], false);
+        assert_eq!(in_force(node), next);
+    }
+    network.spread([1]);
+    assert_eq!(epoch(), before);
+
+    let status = text(&mut client(node, &["status"]));
+    assert!(names.iter().all(|name| status.contains(name)), "{status}");
+    let page = network.dir.path().join("page.html");
+    let explained = text(&mut client(node, &["explain", "1", "--html", page.to_str().unwrap()]));
+    assert!(explained.contains(names[1]), "{explained}");
+    let page = fs::read_to_string(page).unwrap();
+    assert!(page.contains("&lt;script>1&lt;/script> &amp; co") && !page.contains("<script>1"));
+    assert!(!String::from_utf8(node.get("/metrics").body).unwrap().contains("script>"));
+}
