@@ -29,6 +29,8 @@ pub enum Fact {
     // The setting.
     /// What kind of run this is. Without `payloads`, pieces carry no bytes that could be wrong.
     Run { setting: Setting, payloads: bool, retain_blocks: usize, bound_ms: Option<f64> },
+    /// The p99 of all owed deliveries should be at most this, inside the envelope or not.
+    Aimed { p99_ms: f64 },
     /// A member of the roster. It runs from the beginning unless a record stops it.
     Node { node: NodeId, city: String, continent: String, role: Role },
     /// The roster has no address for a node, which is hidden or a follower. So it is nobody's witness.

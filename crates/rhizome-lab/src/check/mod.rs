@@ -11,6 +11,7 @@ mod clean;
 mod confirmed;
 mod cut_off;
 mod datagrams;
+mod deadline;
 mod detail;
 mod fair;
 mod faults;
@@ -129,6 +130,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
             ("footprint", footprint::judge(&history, &usage)),
             ("confirmed", confirmed::judge(&history)),
             ("arrives", arrives::judge(&links, &owed)),
+            ("deadline", deadline::judge(&history, &links, &owed)),
             ("up-to-date", up_to_date),
             ("ready", ready),
         ],

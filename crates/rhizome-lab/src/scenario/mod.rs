@@ -37,6 +37,8 @@ pub struct Scenario {
     pub nodes: usize,
     /// The source of every random choice.
     pub seed: u64,
+    /// If set, the run fails unless the p99 of all owed deliveries is at most this.
+    pub p99_ms: Option<f64>,
     /// The largest IP packet.
     pub mtu: usize,
     // This is truer to machines without receive offload. It is off because it costs a relay 4 to 17 ms of CPU a block,
@@ -117,6 +119,7 @@ impl Default for Scenario {
         Self {
             nodes: 40,
             seed: 1,
+            p99_ms: None,
             mtu: 1500,
             single_datagrams: false,
             mbit: 300,

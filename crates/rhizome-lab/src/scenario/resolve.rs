@@ -36,6 +36,7 @@ impl Scenario {
         let disturbed = !timeline.steps.is_empty() || !timeline.partitions.is_empty();
         let plan = Plan {
             seed: self.seed,
+            p99_ms: self.p99_ms.map(|ms| within("p99_ms", ms, 1.0..=6000.0)).transpose()?,
             mtu: within("mtu", self.mtu, 1280..=9000)?,
             single_datagrams: self.single_datagrams,
             retain_blocks: within("retain_blocks", self.retain_blocks, 1..=100_000)?,
