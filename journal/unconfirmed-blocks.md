@@ -23,7 +23,8 @@ Only the last was built. The others were ruled out by reasoning.
 - **Any other cause** counts as a refusal by each node that answers for a later block for 60 s, while no overdue one is confirmed. A plain timeout would prune during a long cut.
   A producer with no later block of its own asks about another producer's.
 - **Some refuse, and others are absent.** We first gave up after 10 s, to end a stall in the mixes of rosters. That [let one witness have a block pruned](bugs/one-refusal-ends-the-guard.md).
-  Nothing both keeps the block confirmable and goes on, since the next block closes its height at the witnesses too. So the producer waits. The operator can replace the absent ones, or cancel the block.
+  Nothing both keeps the block confirmable and goes on, since the next block closes its height at the witnesses too. So the producer waits, but only for 3 minutes, which outlast a reboot. It then [sets a copy aside](bugs/one-refusal-ends-the-guard.md#the-stall-that-followed) and goes on.
+  Releasing only what over half of the weight has stored would need no copy. But of four witnesses, one rival and one absence leave just half. A producer without a quorum in reach sets nothing aside, since going on would confirm nothing.
 - **`publish_copies = 0`.** The producer's own disk confirms a block, so nothing is guarded.
 - **Blocks signed ahead of the position** push nothing out until the position reaches them, and then it is too late to refuse. So they count at once.
 - **A restart.** The first version forgot what was confirmed, and guarded the whole window again. A producer that was started on its operator's word was then busy at once. The file `confirmed` now has a height, and needs no sync.

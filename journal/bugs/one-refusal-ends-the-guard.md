@@ -1,6 +1,6 @@
 # One refusal beside absent witnesses lets a producer prune an unconfirmed block
 
-**Status:** partly fixed. **Found by:** [a second reading](../second-reading-0.4.md).
+**Status:** fixed. **Found by:** [a second reading](../second-reading-0.4.md).
 
 **How it showed.** Two of seven witnesses were down, and a third declined a block. After 10 s the producer stopped guarding the block, and then pruned it, although the two would have confirmed it.
 A sole witness that was cut off with two declining nodes stopped guarding the only copies of a whole window.
@@ -11,8 +11,16 @@ A sole witness that was cut off with two declining nodes stopped guarding the on
 
 **Test.** `a_block_that_absent_witnesses_could_confirm_*` and the three after it in `crates/rhizome-lab/tests/control_plane/unconfirmed.rs`, and `a_sole_witness_keeps_the_only_copies_*` in `heavy_witnesses.rs` beside it.
 
-**Cost.** Such a producer is `busy` once its window is full, until the absent nodes return, a roster replaces them, or its host cancels the block.
+**Cost.** Such a producer is `busy` once its window is full, until the absent nodes return, a roster replaces them, its host cancels the block, or it sets the block aside.
 For `publish_copies` it goes by its neighbours and witnesses, or by eight nodes if those are fewer and the roster has them. A member beyond those might still have stored the block.
 
-**Open: mix 304 fails as a stall,** alone among seeds 0 to 1,399. Of six witnesses, one has signed a rival of a guarded block, and the mix stops a liar for good. The producer stays `busy`.
-With that node started again, it goes on within 2 s. No producer can tell that history from one in which the node returns, so the mixes' demand for progress and this guard cannot both hold. The mixes are unchanged.
+## The stall that followed
+
+**How it showed.** In mix 304, one of six witnesses had signed a rival of a guarded block, and another was stopped for good. The producer stayed `busy`, although five could confirm its next block.
+
+**Fix.** If enough nodes to confirm a block have answered for a minute, and the block is 3 minutes old and in the way, the producer *sets it aside*: it syncs a copy that no pruning removes, and only then goes on. The copy is served by hash.
+There are 16 places. A block that over half of the weight and `publish_copies` others have stored gives its place up to a newer one. Any other keeps it until the operator moves the file.
+
+**Test.** `worst_cases/guard.rs`, whose first test failed before. Mix 304 had ceased to stall before the fix, so it shows nothing. `store/tests/rivals.rs` and `runtime/writer.rs` in `crates/rhizome-node/src` test the files.
+
+**Cost.** The window then closes the height, so that block never gets its 201, and a witness that returns later reports a gap. With 16 blocks set aside that few nodes had, the producer is `busy` again and logs why.

@@ -278,6 +278,14 @@ pub enum Event {
     /// The host has released all of this node's own blocks up to this height. Storing that
     /// needs no sync: with an older height, the host only asks again about more blocks after a start.
     Released(Height),
+    /// Keep a durable copy of this stored block that no [`Event::Prune`] removes, and then call `release`. Only the
+    /// host's own call to `set_aside` causes this.
+    SetAside {
+        /// The block.
+        name: BlockName,
+        /// Most witnesses have stored the block, so its copy may give way to others.
+        is_spread: bool,
+    },
     /// The rates to start from at the next start.
     Rates(Rates),
 }

@@ -231,6 +231,7 @@ impl Host for Memory {
             | FromMesh::Skips(_)
             | FromMesh::Epoch(_)
             | FromMesh::Released(_)
+            | FromMesh::SetAside { .. }
             | FromMesh::Rates(_) => {}
         }
     }

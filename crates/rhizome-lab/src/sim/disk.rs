@@ -97,7 +97,9 @@ impl Disk {
                 self.unlogged.insert(synced, request);
             }
             // The file is synced first. Its name then takes a sync as a record does.
-            Write::Epoch(_) => self.unlogged.insert(now + self.sync, request),
+            Write::Epoch(_) | Write::SetAside { .. } => {
+                self.unlogged.insert(now + self.sync, request)
+            }
             Write::Note(_) => self.unlogged.insert(now, request),
             Write::Neighbours(_)
             | Write::Rates(_)

@@ -21,6 +21,8 @@ pub(super) struct Store {
     node: NodeId,
     ledger: Ledger,
     blocks: BTreeMap<BlockName, (Arc<Block>, Health)>,
+    /// The blocks that no pruning removes. A real store has only a few places for them.
+    set_aside: Vec<BlockName>,
     /// The bytes of what is signed here and not yet delivered.
     signed: BTreeMap<u64, Bytes>,
     /// All that a client has read from the ledger, and its position there.
@@ -54,6 +56,7 @@ pub(super) enum Report {
     Stored { height: u64, stored: bool },
     RivalStored { name: BlockName, stored: bool },
     EpochSaved,
+    SetAside(BlockName),
     Loaded { name: BlockName, block: Option<Block> },
 }
 
@@ -64,6 +67,7 @@ impl Store {
             node,
             ledger: Ledger::default(),
             blocks: BTreeMap::new(),
+            set_aside: Vec::new(),
             signed: BTreeMap::new(),
             log: Vec::new(),
             position: 0,
@@ -224,6 +228,11 @@ impl Store {
                 self.epoch = bytes;
                 return Some(Report::EpochSaved);
             }
+            Write::SetAside { name, .. } => {
+                self.read(name)?;
+                self.set_aside.push(name);
+                return Some(Report::SetAside(name));
+            }
             Write::Entered(spans) => self.entered = spans,
             Write::Released(height) => self.released = height,
             Write::Rates(rates) => self.rates = rates,
@@ -279,7 +288,8 @@ impl Store {
 
     fn prune(&mut self, height: u64, last_block: u64) {
         self.ledger.pruning(height, last_block).into_iter().for_each(|fact| self.append(fact));
-        self.blocks.retain(|&name, _| self.ledger.find(name).is_some());
+        self.blocks
+            .retain(|name, _| self.ledger.find(*name).is_some() || self.set_aside.contains(name));
         self.signed.retain(|&other, _| other > height);
     }
 

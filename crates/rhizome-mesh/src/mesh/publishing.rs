@@ -230,6 +230,11 @@ impl<B: Backend> Mesh<B> {
         }
     }
 
+    /// Queues an [`Event::SetAside`], in order with the other work for the disk.
+    pub fn set_aside(&mut self, name: BlockName, is_spread: bool) {
+        self.multicast.out.events.push_back(Event::SetAside { name, is_spread });
+    }
+
     /// The blocks that this node can send and has not [released](Self::release), highest first, each
     /// with the time at which it was listed. Cancelled and disowned blocks are left out.
     pub fn unreleased(&self) -> impl Iterator<Item = (&SignedHeader, Time)> {

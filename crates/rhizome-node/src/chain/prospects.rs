@@ -8,7 +8,7 @@ use std::time::Duration;
 use rhizome_mesh::wire::Digest;
 use rhizome_mesh::{Backend, Height, Mesh, PublicKey, Time, Votes};
 
-use super::witnesses::Witnesses;
+use super::witnesses::{Witnesses, office_of};
 
 /// A producer asks only its witnesses and its neighbours for copies. With fewer neighbours than this it can expect
 /// more, if the roster has them.
@@ -16,6 +16,8 @@ const EXPECTED_NEIGHBOURS: usize = 8;
 /// A refusal is quicker than a fetch. So a block that cannot get all its copies is kept this long after the first
 /// refusal, for those that it can get.
 const SPREAD_WITHIN: Duration = Duration::from_secs(10);
+/// A node that has had its say is asked again with each wait, which takes 10 s.
+const IN_REACH_FOR: Duration = Duration::from_secs(25);
 
 /// What a node last said of a block, and the epoch in which the node was in office then.
 #[derive(Clone, Copy)]
@@ -23,6 +25,7 @@ pub(super) struct Say {
     /// Otherwise the node has a rival, has closed the height, or declines the block.
     pub is_copy: bool,
     pub office: Digest,
+    pub at: Time,
 }
 
 /// What nodes have said of one block, over all the waits for its receipts.
@@ -33,10 +36,10 @@ pub(super) struct Prospects {
 }
 
 impl Prospects {
-    pub fn record(&mut self, now: Time, node: PublicKey, say: Say) {
+    pub fn record(&mut self, node: PublicKey, say: Say) {
         self.says.insert(node, say);
         if !say.is_copy {
-            self.first_refused_at.get_or_insert(now);
+            self.first_refused_at.get_or_insert(say.at);
         }
     }
 
@@ -73,9 +76,42 @@ impl Prospects {
         let asked = BTreeSet::from_iter(neighbours.chain(witnesses.others()));
         let (config, refusals) = (mesh.config(), asked.iter().filter(refuses).count());
         let expected = config.possible_sources().min(EXPECTED_NEIGHBOURS).max(asked.len());
-        let most = config.possible_sources().max(witnesses.others().count());
         refusals > 0
-            && expected - refusals < config.publish_copies.min(most)
+            && expected - refusals < wanted_copies(mesh, witnesses)
             && witnesses.confirm(&has_it, true, height)
     }
+
+    /// Whether the nodes that have lately had their say, for or against, would be enough to confirm a block.
+    pub fn have_enough_in_reach<B: Backend>(
+        &self,
+        now: Time,
+        (mesh, witnesses): (&Mesh<B>, &Witnesses),
+        height: Height,
+        pass_over: Votes<'_>,
+    ) -> bool {
+        let say = |node: &PublicKey| self.says.get(node).filter(|say| now - say.at < IN_REACH_FOR);
+        let votes = |member: &PublicKey| {
+            say(member).is_some_and(|say| witnesses.are_in(say.office)) || pass_over(member)
+        };
+        let known = BTreeSet::from_iter(self.says.keys().copied().chain(witnesses.others()));
+        let in_reach = known.iter().filter(|node| say(node).is_some() || pass_over(node));
+        in_reach.count() >= wanted_copies(mesh, witnesses)
+            && witnesses.confirm(&votes, witnesses.are_in(office_of(mesh)), (height, false))
+    }
+
+    /// Whether over half of the weight and `publish_copies` other nodes have stored the block. Each read meets those.
+    pub fn is_spread<B: Backend>(&self, mesh: &Mesh<B>, witnesses: &Witnesses) -> bool {
+        let me = mesh.config().identity.key();
+        let has_it =
+            |node: &PublicKey| *node == me || self.says.get(node).is_some_and(|say| say.is_copy);
+        2 * witnesses.weight(&has_it) > witnesses.weight(&|_| true)
+            && self.says.values().filter(|say| say.is_copy).count()
+                >= wanted_copies(mesh, witnesses)
+    }
+}
+
+/// `publish_copies`, or as many other nodes as this one could ever hear from.
+fn wanted_copies<B: Backend>(mesh: &Mesh<B>, witnesses: &Witnesses) -> usize {
+    let config = mesh.config();
+    config.publish_copies.min(config.possible_sources().max(witnesses.others().count()))
 }

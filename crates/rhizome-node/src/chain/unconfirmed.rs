@@ -4,10 +4,13 @@
 //! each block of its own, and each of another producer's that came while it was out of touch with most
 //! members. It asks for their receipts by itself, and signs nothing that would push one out.
 //!
-//! Invariant: a block is guarded until it is confirmed, or cannot be:
+//! Invariant: a block is guarded until it is confirmed, is *set aside*, or cannot be confirmed:
 //! - It is cancelled, disowned or lost here, or other producers' blocks have pushed it out.
 //! - Too many nodes have a rival, decline it, or have answered for later blocks alone for [`PATIENCE`]. See
 //!   [`prospects`](super::prospects).
+//!
+//! A block is in a *stalemate* if the nodes in reach could confirm new blocks, and only absent ones could confirm
+//! this one. Once it has held its producer back for long, the host sets a durable copy aside and releases it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,6 +33,9 @@ const NOTICED_WITHIN: Duration = Duration::from_secs(6);
 const PROBE_EVERY: Duration = Duration::from_secs(5);
 /// As long as a node may take to catch up. Each overdue block that is confirmed restarts it.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A block is set aside only at this age. That outlasts a witness's reboot, since the window then closes the height.
+const SET_ASIDE_AFTER: Duration = Duration::from_secs(180);
+const SET_ASIDE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 struct Guarded {
     name: BlockName,
@@ -37,6 +43,8 @@ struct Guarded {
     listed_at: Time,
     prospects: Prospects,
     judge_at: Time,
+    /// From when the block may be set aside, while it is in a stalemate.
+    set_aside_at: Option<Time>,
 }
 
 /// A node's answers for later blocks, while an older one is stuck.
@@ -60,6 +68,8 @@ pub(super) struct Unconfirmed {
     present: BTreeMap<PublicKey, Presence>,
     /// The highest block of another producer's that is not guarded.
     foreign: Option<BlockName>,
+    /// The highest height that the client's last block would have pushed out.
+    in_the_way: Option<Height>,
 }
 
 impl Unconfirmed {
@@ -72,7 +82,8 @@ impl Unconfirmed {
     pub fn forbids<B: Backend>(&mut self, now: Time, mesh: &Mesh<B>, height: Height) -> bool {
         self.follow_mesh(now, mesh);
         let oldest = self.blocks.keys().next().copied();
-        oldest.is_some() && oldest <= mesh.pushed_out_by(now, height)
+        self.in_the_way = oldest.and_then(|_| mesh.pushed_out_by(now, height));
+        oldest.is_some() && oldest <= self.in_the_way
     }
 
     /// The blocks whose receipts are to be asked for, oldest first, once a review is due.
@@ -93,6 +104,12 @@ impl Unconfirmed {
         }
         for height in self.hopeless(now, (mesh, witnesses), may_have_used) {
             self.give_up(mesh, height, "too many nodes have a rival, decline it or pass it over");
+        }
+        for (_, block) in self.blocks.range_mut(..=self.in_the_way.unwrap_or(Height::ZERO)) {
+            if let Some(at) = block.set_aside_at.as_mut().filter(|at| **at <= now) {
+                *at = now + SET_ASIDE_AGAIN_AFTER;
+                mesh.set_aside(block.name, block.prospects.is_spread(mesh, witnesses));
+            }
         }
         let probe = self.probe(now);
         if self.blocks.is_empty() {
@@ -124,7 +141,7 @@ impl Unconfirmed {
         for name in names {
             let Some(block) = self.blocks.get_mut(&name.height) else { continue };
             let is_copy = *name == block.name;
-            block.prospects.record(now, from, Say { is_copy, office });
+            block.prospects.record(from, Say { is_copy, office, at: now });
             if !is_copy {
                 block.judge_at = now;
             }
@@ -162,7 +179,7 @@ impl Unconfirmed {
         (now - listed_at.max(self.confirmed_at) >= PROBE_EVERY).then_some(later)
     }
 
-    /// Of the blocks that are due to be judged, those that cannot be confirmed.
+    /// Of the blocks that are due to be judged, those that cannot be confirmed. This notes the stalemates too.
     fn hopeless<B: Backend>(
         &mut self,
         now: Time,
@@ -186,6 +203,9 @@ impl Unconfirmed {
             {
                 hopeless.push(height);
             }
+            let first = (now + PATIENCE).max(block.listed_at + SET_ASIDE_AFTER);
+            let is_stalemate = prospects.have_enough_in_reach(now, judges, height, &pass_over);
+            block.set_aside_at = is_stalemate.then(|| block.set_aside_at.unwrap_or(first));
         }
         hopeless
     }
@@ -209,6 +229,7 @@ impl Unconfirmed {
                     listed_at,
                     prospects: Prospects::default(),
                     judge_at: now + JUDGE_EVERY,
+                    set_aside_at: None,
                 };
                 self.blocks.insert(name.height, known.unwrap_or_else(new));
             } else {

@@ -51,6 +51,11 @@ pub enum Write {
     Rates(Rates),
     /// This node's own blocks up to this height need no receipts after a restart.
     Released(u64),
+    /// An unconfirmed block to keep beside the window, for [`Mesh::release`](rhizome_mesh::Mesh::release).
+    SetAside {
+        name: BlockName,
+        is_spread: bool,
+    },
     /// After a restart, wait for the host's position before pruning.
     GivenPosition,
     /// Where the chain was, for after a restart.
@@ -149,6 +154,7 @@ impl Requests {
                 (CatchUp, Write::Neighbours(keys))
             }
             Event::Released(height) => (CatchUp, Write::Released(height.0)),
+            Event::SetAside { name, is_spread } => (CatchUp, Write::SetAside { name, is_spread }),
             Event::Rates(rates) => (CatchUp, Write::Rates(rates)),
         };
         Some(Request::Write(priority, write))

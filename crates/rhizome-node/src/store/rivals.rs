@@ -13,7 +13,7 @@ use tracing::warn;
 use super::blocks::{self, Draft};
 use super::{BLOCKS, Fact, Header, ReadError, Store};
 
-fn file_name(BlockName { height, hash }: BlockName) -> String {
+pub(super) fn file_name(BlockName { height, hash }: BlockName) -> String {
     format!("{BLOCKS}/{height}-{hash}")
 }
 
@@ -69,6 +69,9 @@ impl Store {
         let retired = self.ledger().retired(name.height.0).cloned();
         if let Some(header) = retired.filter(|header| header.hash == name.hash) {
             return self.read_retired(&header).map(|bytes| (header, bytes, Vec::new()));
+        }
+        if name.height.0 <= self.ledger().floor() {
+            return self.read_set_aside(name);
         }
         self.ledger().find(name).ok_or(ReadError::NotHeld)?;
         self.read(name.height.0)

@@ -40,11 +40,44 @@ fn assert_the_producer_goes_on(mut net: Net, seconds: u64) {
     assert!(net.confirm(0, 3 * RETAIN).is_safe());
 }
 
-/// Open: see `journal/bugs/one-refusal-ends-the-guard.md`.
 #[test]
-#[should_panic(expected = "the producer stays busy")]
 fn one_silent_witness_of_six_does_not_stop_a_producer_for_good() {
     assert_the_producer_goes_on(with_a_rival_and_one_gone(), 300);
+}
+
+#[test]
+fn the_block_is_then_kept_beside_the_window_and_served_by_hash() {
+    let mut net = with_a_rival_and_one_gone();
+    let name = net.mesh(0).header(Height(1)).unwrap().name();
+    net.start(0);
+    net.loss = 0.3;
+    assert!(signs_within(&mut net, RETAIN + 1, 300), "the producer stays busy");
+    assert!((RETAIN + 2..=4 * RETAIN).all(|height| signs_within(&mut net, height, 30)));
+    net.loss = 0.0;
+    net.run(10_000);
+    assert!((0..5).all(|node| net.mesh(node).is_closed(Height(1))));
+    let now = net.now;
+    net.mesh(3).fetch(now, name);
+    net.run(6000);
+    assert_eq!(net.nodes[3].fetched, [(name, Ok(()))]);
+}
+
+#[test]
+fn a_producer_stays_busy_until_its_disk_has_set_the_block_aside() {
+    let mut net = with_a_rival_and_one_gone();
+    net.nodes[0].failing_rivals = usize::MAX;
+    assert!(!signs_within(&mut net, RETAIN + 1, 300));
+    net.nodes[0].failing_rivals = 0;
+    assert_the_producer_goes_on(net, 30);
+}
+
+#[test]
+fn a_producer_that_reaches_no_quorum_sets_nothing_aside() {
+    let mut net = with_a_rival_and_one_gone();
+    net.run(100_000);
+    net.stop(4);
+    assert!(!signs_within(&mut net, RETAIN + 1, 300));
+    assert_eq!(net.unconfirmed(0), 1);
 }
 
 #[test]
