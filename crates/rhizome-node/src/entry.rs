@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use rhizome_mesh::BlockHash;
+use rhizome_mesh::{BlockHash, PublicKey};
 use serde::{Deserialize, Serialize};
 
 /// One entry of the delivery log.
@@ -32,6 +32,11 @@ pub struct Delivery {
     pub hash: BlockHash,
     /// The block's length in bytes.
     pub size: usize,
+    /// Who signed the block. Nodes up to 0.3.0 do not say.
+    pub producer: Option<PublicKey>,
+    /// The producer's signed [note](crate::Header::note), which may be empty.
+    #[serde(default, with = "hex")]
+    pub note: Vec<u8>,
 }
 
 /// Heights that the watermark has passed undelivered, so that this node never delivers them. Only the

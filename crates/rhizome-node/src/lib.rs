@@ -30,14 +30,19 @@
 
 #[cfg(feature = "http")]
 mod api;
+mod archive;
 mod chain;
 mod config;
 mod docket;
 mod entry;
 mod error;
+mod evidence;
 mod layout;
 mod membership;
 mod node;
+#[cfg(test)]
+#[path = "../../../fuzz/replay.rs"]
+mod replay;
 mod roster_file;
 mod runtime;
 #[doc(hidden)]
@@ -47,12 +52,16 @@ mod store;
 mod succession;
 mod token;
 
+#[cfg(all(fuzzing, feature = "http"))]
+pub use api::fuzz::check as fuzz_api;
 #[cfg(feature = "http")]
 pub use api::{Api, RETRY_AFTER};
+pub use archive::Wanted;
 pub use config::{ApiConfig, Config, ConfigError, Settings};
 pub use docket::{Question, QuestionId, Questions};
 pub use entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 pub use error::{BlockError, LiftError, ReloadError, StartError};
+pub use evidence::{Case, CaseError};
 pub use layout::{LaidOutNode, Layout, LayoutError, NodePlan, write_key_file};
 pub use membership::ReloadOptions;
 pub use node::{Deliveries, Node};

@@ -31,6 +31,7 @@ enum Command {
     Watch(commands::watch::Args),
     Status(commands::status::Args),
     Explain(commands::explain::Args),
+    Evidence(commands::evidence::Args),
     Reload(commands::reload::Args),
     Lift(commands::lift::Args),
     #[cfg(feature = "lab")]
@@ -53,6 +54,7 @@ fn main() -> ExitCode {
         Command::Watch(args) => commands::watch::run(args),
         Command::Status(args) => commands::status::run(args),
         Command::Explain(args) => commands::explain::run(args),
+        Command::Evidence(args) => commands::evidence::run(args),
         Command::Reload(args) => commands::reload::run(args),
         Command::Lift(args) => commands::lift::run(args),
         #[cfg(feature = "lab")]

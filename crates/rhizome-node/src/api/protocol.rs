@@ -38,8 +38,8 @@ pub async fn require_host(request: Request, next: Next) -> Response {
     refuse_unread(request, Refusal::new(StatusCode::BAD_REQUEST, "bad_host", message)).await
 }
 
-/// RFC 9110, section 13. No answer has an entity tag, so only `*` can match. None has a date of modification or is sent
-/// in ranges, so the other three preconditions must be ignored.
+/// RFC 9110, section 13. No answer has an entity tag, so only `*` can match. None has a date of modification, so
+/// the two preconditions on that must be ignored.
 pub async fn check_preconditions(State(context): Ctx, request: Request, next: Next) -> Response {
     let headers = request.headers();
     let must_exist = headers.contains_key(header::IF_MATCH);

@@ -13,6 +13,7 @@ use tracing::warn;
 
 use super::checks::Checks;
 use super::denials::Denials;
+use super::lookups::Lookups;
 use super::office::Stall;
 use super::own_copies::OwnCopies;
 use super::{Driver, Shared};
@@ -27,6 +28,7 @@ pub type Verdict = watch::Receiver<Option<Confirmation>>;
 pub struct NodeHost {
     pub shared: Arc<Shared>,
     pub own_copies: OwnCopies,
+    pub lookups: Lookups,
     /// Timers for callers, whose executor may have none. Each ends when its sender is dropped.
     alarms: Vec<(Time, oneshot::Sender<()>)>,
     checks: Checks,
@@ -40,8 +42,20 @@ pub struct NodeHost {
 
 impl NodeHost {
     pub fn new(shared: Arc<Shared>, chain: Chain) -> Self {
-        let (own_copies, alarms, checks, denials, requests, stall, confirming) = Default::default();
-        Self { shared, own_copies, alarms, checks, denials, requests, chain, stall, confirming }
+        let (own_copies, lookups, alarms, checks, denials, requests, stall, confirming) =
+            Default::default();
+        Self {
+            shared,
+            own_copies,
+            lookups,
+            alarms,
+            checks,
+            denials,
+            requests,
+            chain,
+            stall,
+            confirming,
+        }
     }
 
     pub fn store(&self) -> &Store {
@@ -77,6 +91,28 @@ impl NodeHost {
             driver.host.chain.handle_damaged(driver.now(), &driver.mesh, name);
         }
         driver.mesh.handle_loaded(driver.now(), name, block);
+    }
+
+    /// Like [`handle_loaded`](Self::handle_loaded), but the client's archive is asked for a block that has been pruned.
+    /// It is asked for no other, since the mesh takes a block that it is given for one that has been delivered.
+    pub fn handle_looked_up(driver: &mut Driver, name: BlockName, block: Option<Block>) {
+        if block.is_none() && driver.host.lookups.has_client() && driver.host.has_pruned(name) {
+            driver.host.lookups.begin(driver.now(), name);
+        } else {
+            Self::handle_loaded(driver, name, block);
+        }
+    }
+
+    /// The client's archive has answered. A block that comes late may still be of use.
+    pub fn handle_archived(driver: &mut Driver, name: BlockName, block: Option<Block>) {
+        let was_asked = driver.host.lookups.handle_answer(driver.now(), name);
+        if was_asked || (block.is_some() && driver.host.has_pruned(name)) {
+            Self::handle_loaded(driver, name, block);
+        }
+    }
+
+    fn has_pruned(&self, name: BlockName) -> bool {
+        name.height.0 <= self.store().ledger().floor()
     }
 
     /// See [`Denials::begin`]. Returns the time to give [`why_not`](Self::why_not) afterwards.
@@ -189,6 +225,9 @@ impl Host for NodeHost {
         self.checks.handle_timeout(now, mesh, &self.shared);
         self.denials.handle_timeout(now, mesh);
         self.own_copies.handle_timeout(now, &self.shared);
+        while let Some(name) = self.lookups.poll_overdue(now) {
+            mesh.handle_loaded(now, name, None);
+        }
         self.chain.handle_timeout(now, mesh);
         self.answer_callers();
         self.stall.review(now, self.chain.unconfirmed());

@@ -2,6 +2,7 @@
 
 pub mod completions;
 pub mod config;
+pub mod evidence;
 pub mod explain;
 pub mod get;
 pub mod init;

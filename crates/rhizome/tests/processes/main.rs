@@ -4,7 +4,9 @@
 
 mod admitting;
 mod api;
+mod archive;
 mod bad_input;
+mod block_options;
 mod by_hash;
 mod commands;
 mod consensus;
@@ -13,6 +15,7 @@ mod deploying;
 mod disowning;
 mod editing;
 mod epochs;
+mod evidence;
 mod explain;
 mod fast_links;
 mod faults;

@@ -219,7 +219,10 @@ impl Node {
     ) -> Answer {
         let response = self.send(method, path, headers, body).unwrap();
         let status = response.status().as_u16();
-        let body = response.into_body().into_with_config().read_to_vec().unwrap();
+        let body = match response.into_body() {
+            endless if endless.mime_type() == Some("text/event-stream") => Vec::new(),
+            body => body.into_with_config().read_to_vec().unwrap(),
+        };
         openapi::assert_described(method, path, status, &body);
         Answer { status, body }
     }
@@ -274,10 +277,15 @@ impl Node {
 
     /// The headers that the node puts to its client.
     pub fn questions(&self) -> impl Iterator<Item = Value> + use<> {
-        let body = self.send("GET", "/v1/headers", &[], &[]).unwrap().into_body();
-        BufReader::new(body.into_reader()).lines().map_while(Result::ok).filter_map(|line| {
+        self.events("/v1/headers", "header")
+    }
+
+    /// The data of a stream whose events all have this name.
+    pub fn events(&self, path: &str, name: &'static str) -> impl Iterator<Item = Value> + use<> {
+        let body = self.send("GET", path, &[], &[]).unwrap().into_body();
+        BufReader::new(body.into_reader()).lines().map_while(Result::ok).filter_map(move |line| {
             let data = line.strip_prefix("data: ")?;
-            openapi::assert_event_described("header", data);
+            openapi::assert_event_described(name, data);
             serde_json::from_str(data).ok()
         })
     }

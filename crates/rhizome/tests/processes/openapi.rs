@@ -81,7 +81,7 @@ fn a_node_serves_its_description_and_takes_exactly_the_methods_in_it() {
     for pattern in DESCRIPTION["paths"].as_object().unwrap().keys() {
         let path = pattern.replace("{height}", "1").replace("{key}", &"0".repeat(64));
         for method in ["GET", "PUT", "POST", "DELETE", "PATCH"] {
-            // Without a bad cursor the stream would never end.
+            // Without a bad cursor the deliveries would be a stream, of which only the status is checked.
             node.request(method, &path, &[("last-event-id", "bad")], &[]);
         }
     }

@@ -9,7 +9,7 @@ use rhizome_mesh::{BlockHash, BlockName, Height, Identity, Origin};
 
 use crate::store::log::{LOG, MIRROR};
 use crate::store::{BLOCKS, Directory, Label, RECORDS_KEPT, Store};
-use crate::{BlockError, Config, Layout, Node, Opening};
+use crate::{BlockError, Config, Entry, Layout, Node, Opening};
 
 /// The producer and the relay of a fixture, with their directories.
 fn lay_out(fixture: &str, dir: &Path) -> [Config; 2] {
@@ -60,6 +60,14 @@ async fn opens_whole(fixture: &str, from: u32, origin: Origin) {
                     let hash = BlockHash::of(block(height).as_bytes());
                     let name = BlockName { height: Height(height), hash };
                     assert_eq!(node.fetch(name).await.unwrap(), block(height));
+                }
+                let mut entries = node.deliveries(None).unwrap();
+                for _ in 1..=newest {
+                    let Ok(Some(Entry::Delivered(block))) = entries.next().await else { panic!() };
+                    assert_eq!(
+                        (block.producer, block.note),
+                        (Some(configs[0].identity.key()), vec![])
+                    );
                 }
                 let store = &node.0.shared.store;
                 assert_eq!(super::story(store).split(' ').count() as u64, newest);

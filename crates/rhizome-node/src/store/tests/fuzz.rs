@@ -143,11 +143,7 @@ fn read_as_record(input: &[u8]) {
     }
 }
 
-#[cfg(test)]
-#[path = "../../../../../fuzz/replay.rs"]
-mod replay;
-
 #[test]
 fn the_store_corpus_replays() {
-    replay::replay("store", check);
+    crate::replay::replay("store", check);
 }

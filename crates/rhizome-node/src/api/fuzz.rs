@@ -1,0 +1,52 @@
+//! The body of the fuzz target `api`: the parsers of what clients send, and of the file that keeps a client's roster.
+
+use axum::http::{HeaderMap, HeaderValue, header};
+use bytes::Bytes;
+
+use super::{archive, range};
+use crate::store::GivenRoster;
+use crate::{BlockHash, Case, Roster};
+
+/// Gives the input to each parser. Evidence comes after its roster and a zero byte.
+pub fn check(input: &[u8]) {
+    check_range(input);
+    check_archived(input.to_vec());
+    // No search finds a checksum, so this gives the input the right one, as the proof of one known block.
+    check_archived([input, blake3::hash(input).as_bytes(), b"block 1"].concat());
+    let sealed = [format!("# checksum {}\n", blake3::hash(input)).as_bytes(), input].concat();
+    for given in [input, &sealed].into_iter().filter_map(GivenRoster::parse) {
+        assert_eq!(GivenRoster::parse(&given.to_bytes()), Some(given));
+    }
+    let mut parts = input.split(|&byte| byte == 0);
+    if let Some(Ok(roster)) = parts.next().map(Roster::from_bytes)
+        && let Some(Ok(case)) = parts.next().map(serde_json::from_slice::<Case>)
+        && case.verify(&roster).is_ok()
+    {
+        assert!(case.hashes[0] != case.hashes[1] && roster.find(&case.producer).is_some());
+    }
+}
+
+fn check_range(input: &[u8]) {
+    let Ok(value) = HeaderValue::from_bytes(input) else { return };
+    let (headers, body) = (HeaderMap::from_iter([(header::RANGE, value)]), Vec::from_iter(0..100));
+    if let Ok(Some(range)) = range::requested(&headers, body.len()) {
+        let parts = Vec::from_iter(body.chunks(7).map(Bytes::copy_from_slice));
+        assert!(!range.is_empty());
+        assert_eq!(range::cut(&parts, range.clone()).concat(), body[range]);
+    }
+}
+
+fn check_archived(body: Vec<u8>) {
+    if let Some(block) = archive::parse(body.clone().into()) {
+        assert!(
+            body.ends_with(&block.bytes()) && BlockHash::of(&block.bytes()) == block.name().hash
+        );
+        let again = archive::parse([&block.proof()[..], &block.bytes()].concat().into());
+        assert_eq!(again.map(|again| again.manifests), Some(block.manifests));
+    }
+}
+
+#[test]
+fn the_corpus_passes() {
+    crate::replay::replay("api", check);
+}

@@ -1,0 +1,110 @@
+//! Blocks that every node has pruned, from the archive of a host that speaks only HTTP.
+
+use rhizome_node::BlockHash;
+use serde_json::json;
+
+use crate::network::{Answer, Network, Node, block, edit, eventually};
+use crate::python::{Follower, client_at, lacks_python};
+
+fn with_a_short_window(nodes: usize) -> Network {
+    let network = Network::laid_out(nodes, |layout| {
+        layout.nodes.iter_mut().for_each(|node| node.settings.retain_blocks = Some(2));
+    });
+    network.start()
+}
+
+fn path(route: &str, height: u64) -> String {
+    format!(
+        "/v1/{}?hash={}",
+        route.replace("{}", &height.to_string()),
+        BlockHash::of(&block(height))
+    )
+}
+
+fn fetch(node: &Node, height: u64) -> Answer {
+    let answer =
+        || Some(node.get(&path("blocks/{}", height))).filter(|answer| answer.status != 503);
+    eventually("the search ends", answer)
+}
+
+fn await_pruned(nodes: &[Node], height: u64) {
+    for node in nodes {
+        eventually("the block is pruned", || (node.block(height).status == 410).then_some(()));
+    }
+}
+
+#[test]
+fn a_node_that_returns_after_the_window_syncs_from_the_python_archive_of_a_peer() {
+    if lacks_python() {
+        return;
+    }
+    let mut network = with_a_short_window(4);
+    network.nodes.iter().for_each(|node| node.await_office(4));
+    network.nodes[3].kill();
+    let (kept, api) = (network.dir.path().join("archive"), network.nodes[1].files.api.to_string());
+    let archive = Follower::start(client_at(&api).arg("archive").arg(&kept));
+    for height in 1..=8 {
+        network.spread([height]);
+        assert_eq!(archive.lines(1), [format!("archived {height}")]);
+    }
+    await_pruned(&network.nodes[..3], 5);
+    // No node has an old block in memory after this, and the archive must find its node again.
+    for node in &mut network.nodes[..3] {
+        node.kill();
+        node.start();
+    }
+    network.spread([9]);
+    assert_eq!(archive.lines(1), ["archived 9"]);
+    edit(&kept.join(format!("1-{}", BlockHash::of(&block(1)))), |bytes| bytes[500] ^= 1);
+
+    network.nodes[3].start();
+    fetch(&network.nodes[3], 1).assert_error(404, "not_found");
+    for height in 2..=5 {
+        assert!(fetch(&network.nodes[3], height).body == block(height));
+    }
+    for node in &network.nodes {
+        assert_eq!(node.get("/v1/peers").json()["cut_off"], json!([]));
+    }
+}
+
+#[test]
+fn the_node_takes_only_the_very_block_from_an_archive_and_does_without_a_silent_one() {
+    let mut network = with_a_short_window(2);
+    network.spread([1]);
+    let proof = network.nodes[1].get(&path("blocks/{}/proof", 1)).body;
+    assert_eq!(network.nodes[0].get(&path("blocks/{}/proof", 1)).body, proof);
+    network.spread(2..=5);
+    await_pruned(&network.nodes, 2);
+    network.nodes.iter_mut().for_each(Node::kill);
+    let network = network.start();
+    let [seeker, holder] = &network.nodes[..] else { unreachable!() };
+
+    let (whole, first) = ([proof.clone(), block(1)].concat(), path("archive/{}", 1));
+    let put = |path: &str, body: &[u8]| holder.request("PUT", path, &[], body);
+    for body in [&[], &proof[..], &block(1), &whole[1..], &[proof.clone(), block(2)].concat()] {
+        put(&first, body).assert_error(422, "bad_block");
+    }
+    put(&path("archive/{}", 2), &whole).assert_error(422, "bad_block");
+    put(&path("archive/{}", 0), &whole).assert_error(400, "bad_height");
+    put("/v1/archive/1", &whole).assert_error(400, "bad_query");
+    put(&first, &vec![0; 40 << 20]).assert_error(413, "too_large");
+    holder.get("/v1/blocks/1/proof?hash=12").assert_error(400, "bad_query");
+    for method in ["PUT", "DELETE"] {
+        holder.request_as_stranger(method, &first, &[], &whole).assert_error(401, "unauthorized");
+    }
+
+    let mut wanted = holder.events("/v1/archive", "wanted");
+    assert!(fetch(seeker, 5).body == block(5));
+    fetch(seeker, 2).assert_error(404, "not_found");
+    assert_eq!(wanted.next(), Some(json!({"height": 2, "hash": BlockHash::of(&block(2))})));
+    std::thread::scope(|scope| {
+        let fetched = scope.spawn(|| fetch(seeker, 1));
+        wanted.find(|wanted| wanted["height"] == 1).unwrap();
+        assert_eq!(put(&first, &whole).status, 204);
+        assert!(fetched.join().unwrap().body == block(1));
+    });
+    for node in &network.nodes {
+        node.block(1).assert_error(410, "too_old");
+        assert_eq!(node.get("/v1/status").json()["seq"], 5, "nothing is delivered twice");
+    }
+}
