@@ -10,7 +10,7 @@ Five fixes ([C10], [T2], [T12], [T16], [T18]) each gave members one more memory 
 
 ## The design
 
-The burden of proof is reversed. Nobody remembers which blocks have been pruned. Witnesses [remember pruned proofs](bugs/fast-sparse-chain-gives-needless-gaps.md), and to forget one costs only a `gap`.
+The burden of proof is reversed. Nobody remembers which blocks have been pruned. Witnesses [remember pruned proofs](bugs/fast-sparse-chain-gives-needless-gaps.md), and copy those that they lack. To forget one costs only a `gap`.
 
 - **A witness promises.** It gives no receipt under the skip of a block that it has delivered.
 - **A node proves.** It asks for the names at its skips while the witnesses still keep those heights. Over half of them meet every quorum, so no block was or will be confirmed there.
@@ -37,7 +37,7 @@ On real processes, one run each, `skips_are_no_gap`, `forgotten_in_a_short_stret
 
 ## Cost
 
-- A dense chain sends no frame and writes no file for this. It used to write `signers` twice, and list a span in every answer.
+- A dense chain writes no file for this, and asks each witness only after a start or a gap. It used to write `signers` twice, and list a span in every answer.
 - A sparse chain costs each node one request to each witness for 16 blocks. With 3,000 nodes and a block every 2 s, a witness gets about 100 a second (by arithmetic).
 - A node that is away until the witnesses have pruned 1,024 more reports its last 16 skips or so as gaps. It says 503 there, where it used to say 404.
 - A standby gets no 201 under a skip that a third of the witnesses have stored.

@@ -69,7 +69,7 @@ pub fn names(request: &NamesRequest, epochs: &Epochs, table: &Table) -> Option<N
     }
     let (names, closed) = (newest.into_iter().chain(names), epochs.closed().highest_first());
     let mut page = request.answer((epochs.post(), table.floor()), closed, names)?;
-    request.add_proven(&mut page, table.pruned_skips().highest_first());
+    request.add_proven(&mut page, table.proven());
     Some(page)
 }
 

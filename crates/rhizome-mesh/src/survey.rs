@@ -311,7 +311,7 @@ mod tests {
             let truth = Sheet {
                 floor: Height(1000 * stride),
                 closed: (0..1100).step_by(rng.random_range(1..200)).map(skip).collect(),
-                proven: (0..1000).map(skip).collect(),
+                proven: (0..1100).map(skip).collect(),
                 names: names.map(|name| (name.height, name)).collect(),
                 ..Sheet::default()
             };

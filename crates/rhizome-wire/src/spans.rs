@@ -138,8 +138,16 @@ pub fn cover(mut spans: Vec<Span>, most: usize) -> Vec<Span> {
 
 /// The heights at which the members whose lists have them are `enough`. There may be [more](Spans::covering).
 pub fn listed_by(lists: &[(PublicKey, Spans)], enough: impl Fn(Votes<'_>) -> bool) -> Spans {
+    Spans::covering(exactly_listed_by(lists, enough))
+}
+
+/// Exactly the heights at which the members whose lists have them are `enough`, lowest first.
+pub fn exactly_listed_by<M: Copy + Ord>(
+    lists: &[(M, Spans)],
+    enough: impl Fn(&dyn Fn(&M) -> bool) -> bool,
+) -> Vec<Span> {
     // Where each member begins and ceases to list heights.
-    let mut edges = BTreeMap::<Height, Vec<(PublicKey, bool)>>::new();
+    let mut edges = BTreeMap::<Height, Vec<(M, bool)>>::new();
     for (member, spans) in lists {
         for span in spans.highest_first() {
             edges.entry(*span.start()).or_default().push((*member, true));
@@ -162,7 +170,7 @@ pub fn listed_by(lists: &[(PublicKey, Spans)], enough: impl Fn(Votes<'_>) -> boo
             found.push(first..=edges.peek().map_or(Height::MAX, |(next, _)| next.below()));
         }
     }
-    Spans::covering(found)
+    found
 }
 
 /// Exactly the heights at which the number and the weight of the spans that have them are `enough`, lowest first.

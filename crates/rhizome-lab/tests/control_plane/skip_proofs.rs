@@ -234,9 +234,7 @@ fn a_node_that_has_lost_its_proofs_reports_gaps_only_where_it_cannot_ask_again()
     assert_eq!(return_without_proofs(all_forget_but(1)), (44, forgotten));
 }
 
-/// Open: see `journal/bugs/fast-sparse-chain-gives-needless-gaps.md`.
 #[test]
-#[should_panic(expected = "gaps at skipped heights")]
 fn witnesses_that_lose_their_disks_in_turn_still_prove_pruned_skips() {
     let (_, gaps) = return_without_proofs(|net| {
         for node in 3..7 {
@@ -246,6 +244,75 @@ fn witnesses_that_lose_their_disks_in_turn_still_prove_pruned_skips() {
         }
     });
     assert_eq!(gaps, [], "gaps at skipped heights");
+}
+
+#[test]
+fn witnesses_that_lose_their_proofs_in_turn_copy_them_under_loss() {
+    let (_, gaps) = return_without_proofs(|net| {
+        net.loss = 0.2;
+        for node in 0..7 {
+            net.stop(node);
+            net.nodes[node].disk.skips = Bytes::new();
+            net.start(node);
+            net.run(15_000);
+        }
+    });
+    assert_eq!(gaps, []);
+}
+
+#[test]
+fn witnesses_that_have_pruned_nothing_keep_copied_proofs_across_a_restart() {
+    let (_, gaps) = return_without_proofs(|net| {
+        for node in 2..7 {
+            net.wipe(node);
+            net.nodes[node].config.retain_blocks = 1000;
+            net.start(node);
+            net.run(15_000);
+            assert_eq!(net.nodes[node].disk.floor, 0);
+        }
+        restart(net, 2..7);
+    });
+    assert_eq!(gaps, []);
+}
+
+/// Nodes 8 and 9 are away for the whole chain. Nodes 4 to 6 then lose their proofs at once, so node 7 needs 8 or 9.
+#[test]
+fn witnesses_that_were_away_vouch_for_the_skips_that_they_missed() {
+    let mut net = Net::new(10, roster(members(10, 1), TURNS));
+    net.start_all();
+    (8..10).for_each(|node| net.nodes[node].side = 1);
+    chain(&mut net, (1..200).step_by(2), 50, &[]);
+    net.stop(7);
+    chain(&mut net, (201..600).step_by(2), 50, &[]);
+    (8..10).for_each(|node| net.nodes[node].side = 0);
+    net.run(30_000);
+    (4..7).for_each(|node| net.stop(node));
+    for node in 4..8 {
+        net.nodes[node].disk.skips = Bytes::new();
+        net.start(node);
+    }
+    assert!(net.run_until(60_000, |net| net.nodes[7].disk.floor > 201));
+    let disk = &net.nodes[7].disk;
+    assert_eq!(Vec::from_iter((1..=201).filter(|&height| disk.is_gap(height))), [200, 201]);
+}
+
+#[test]
+fn a_full_table_waits_for_witnesses_that_restart_but_not_for_ever() {
+    for (away_ms, is_gap) in [(15_000, false), (60_000, true)] {
+        let mut net = Net::new(8, roster(members(8, 1), TURNS));
+        net.start_all();
+        chain(&mut net, (1..200).step_by(2), 50, &[]);
+        net.stop(7);
+        net.nodes[7].disk.skips = Bytes::new();
+        chain(&mut net, (201..400).step_by(2), 50, &[]);
+        net.run(5000);
+        (3..7).for_each(|node| net.stop(node));
+        net.start(7);
+        net.run(away_ms);
+        (3..7).for_each(|node| net.start(node));
+        assert!(net.run_until(15_000, |net| net.nodes[7].disk.floor > 100));
+        assert_eq!(!net.nodes[7].disk.gaps.is_empty(), is_gap, "away for {away_ms} ms");
+    }
 }
 
 #[test]

@@ -17,10 +17,12 @@ use bytes::{Buf, BufMut, Bytes};
 use rhizome_link::Time;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::Height;
-use rhizome_wire::spans::Spans;
+use rhizome_wire::spans::{self, Span, Spans};
 
 /// How long a full table waits for a proof before it reports a skip as a gap.
 const WAIT: Duration = Duration::from_secs(5);
+/// The same while an absent witness may have the deciding proof. This outlasts a restart.
+const WAIT_FOR_ABSENT: Duration = Duration::from_secs(30);
 /// A skip of more heights may be a client's mistake. The cure is a new key, which signs under that skip.
 const LEAP: u64 = 1 << 20;
 /// So a node promises a leap only once it has delivered this many blocks above. That leaves time for two surveys
@@ -42,13 +44,17 @@ pub(crate) struct Proof {
 pub(super) struct Skips {
     /// By a block's height: what stands for the header's `previous` in this node's promise.
     waivers: BTreeMap<Height, Height>,
-    /// By a block's height. A skip that no survey has covered has none.
+    /// By a block's height. A skip that no survey has covered has none. A copied proof may have no listed block.
     proofs: BTreeMap<Height, Proof>,
     /// The newest heights that the floor has passed with a proof. A node that catches up asks about those late.
     pruned: Spans,
     /// The block whose skip holds the watermark back.
     awaited: Option<Height>,
     full_since: Option<Time>,
+    /// A witness has the proof of an open skip, and another has not answered.
+    pub awaits_absent: bool,
+    /// Covers the heights that the floor has passed without a proof, since those were last taken.
+    unproven: Option<Span>,
 }
 
 impl Skips {
@@ -125,11 +131,25 @@ impl Skips {
     /// Whether the watermark waits for more proof of the skip below the block at a height.
     pub fn wait(&mut self, now: Time, height: Height) -> bool {
         self.awaited = Some(height);
-        self.full_since.is_none_or(|since| now - since < WAIT)
+        let wait = if self.awaits_absent { WAIT_FOR_ABSENT } else { WAIT };
+        self.full_since.is_none_or(|since| now - since < wait)
     }
 
-    pub fn pruned(&self) -> &Spans {
-        &self.pruned
+    /// Records that the floor has passed these heights, of which the witnesses may yet prove some.
+    pub fn pass_unproven(&mut self, heights: Span) {
+        let first = *self.unproven.as_ref().unwrap_or(&heights).start();
+        self.unproven = Some(first..=*heights.end());
+    }
+
+    pub fn take_unproven(&mut self) -> Option<Span> {
+        self.unproven.take()
+    }
+
+    /// All heights that are proven, highest first.
+    pub fn proven(&self) -> impl Iterator<Item = Span> {
+        let listed = self.proofs.iter().rev();
+        let listed = listed.map(|(height, proof)| proof.previous.plus(1)..=height.below());
+        spans::cover(listed.chain(self.pruned.highest_first()).collect(), usize::MAX).into_iter()
     }
 
     /// Forgets the blocks that have been pruned, but for the heights that were proven.

@@ -60,8 +60,8 @@ pub struct Names {
     pub heights: Span,
     /// Those of the heights that the sender has closed, highest first.
     pub closed: Vec<Span>,
-    /// Those of the heights, up to the floor, that the sender pruned with a proof that no block can be confirmed
-    /// there. Highest first, and only [on request](NamesRequest::wants_proven).
+    /// Those of the heights for which the sender has a proof that no block can be confirmed there.
+    /// Highest first, and only [on request](NamesRequest::wants_proven).
     pub proven: Vec<Span>,
     /// The names at the heights, highest first. Up to two from above come before them, if their skips reach into
     /// the heights: the nearest, and the one that reaches lowest.
@@ -124,22 +124,30 @@ impl NamesRequest {
     }
 
     /// Adds the `proven` heights, highest first, to this request's answer if they are wanted. The answer then
-    /// ends above the first span that does not fit.
+    /// ends above the first span or name that does not fit.
     pub fn add_proven(&self, page: &mut Names, proven: impl Iterator<Item = Span>) {
         if !self.wants_proven {
             return;
         }
         let (mut asked, mut said) = (Vec::new(), Vec::new());
         NamesRequest { room: self.room.min(Self::MAX_ROOM), ..self.clone() }.write(&mut asked);
-        page.write(&mut said);
-        let (bottom, top) = page.heights.clone().into_inner();
-        let all = Vec::from_iter(within(proven, bottom, top.min(page.floor)));
-        page.proven = spans::fitting(all.iter().cloned(), asked.len() - said.len()).0;
-        if let Some(left_out) = all.get(page.proven.len()) {
-            let lowest = left_out.end().plus(1);
-            page.heights = lowest..=top;
-            page.closed = within(page.closed.drain(..), lowest, top).collect();
-        }
+        let (mut bottom, top) = page.heights.clone().into_inner();
+        let all = Vec::from_iter(within(proven, bottom, top));
+        let (fitting, lowest) = loop {
+            said.clear();
+            page.write(&mut said);
+            let wanted = || within(all.iter().cloned(), bottom, top);
+            let fitting = spans::fitting(wanted(), asked.len() - said.len()).0;
+            let left_out = wanted().nth(fitting.len());
+            // An answer covers one height at least. To leave a proof out is safe.
+            let lowest = left_out.map_or(bottom, |span| span.end().plus(1).min(top));
+            match page.names.pop_if(|name| name.height < lowest) {
+                Some(name) => bottom = name.height.plus(1),
+                None => break (fitting, lowest),
+            }
+        };
+        (page.proven, page.heights) = (fitting, lowest..=top);
+        page.closed = within(page.closed.drain(..), lowest, top).collect();
     }
 
     pub(super) fn parse(rest: &mut &[u8]) -> Result<NamesRequest, Malformed> {
@@ -185,7 +193,6 @@ impl Names {
         }
         let is_stray = |span: &Span| span.start() < heights.start() || span.end() > heights.end();
         if closed.iter().chain(&proven).any(is_stray)
-            || proven.first().is_some_and(|highest| *highest.end() > floor)
             || names.last().is_some_and(|lowest| lowest.height < *heights.start())
             || names.get(MAX_ABOVE).is_some_and(|name| name.height > *heights.end())
         {

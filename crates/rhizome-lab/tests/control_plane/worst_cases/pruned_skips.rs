@@ -9,8 +9,8 @@ use crate::net::{Net, TURNS, bytes, members, roster};
 
 /// Node 7 alone has a block 14 that skips 11 to 13. The producer loses its disk, and confirms 11, 12 and another 14.
 /// Node 7 returns once the rest have pruned those, and so many of the rest call all that they pruned proven.
-/// Gives the heights of the skip that node 7 passes in silence.
-fn passed_in_silence(liars: usize) -> Vec<u64> {
+/// The `wiped` nodes lose their disks in turn before that. Gives the heights of the skip that node 7 passes in silence.
+fn passed_in_silence(liars: usize, wiped: &[usize]) -> Vec<u64> {
     let mut net = Net::new(8, roster(members(8, 1), TURNS));
     net.nodes[7].config.retain_blocks = 300;
     net.start_all();
@@ -34,6 +34,11 @@ fn passed_in_silence(liars: usize) -> Vec<u64> {
             page.proven = Vec::from_iter((!pruned.is_empty()).then_some(pruned));
         }
     });
+    for &node in wiped {
+        net.wipe(node);
+        net.start(node);
+        net.run(15_000);
+    }
     net.nodes[7].side = 0;
     net.run(30_000);
     chain(&mut net, 251..=480, 50, &[]);
@@ -46,12 +51,18 @@ fn passed_in_silence(liars: usize) -> Vec<u64> {
 
 #[test]
 fn a_lying_minority_hides_no_confirmed_block_under_a_rivals_skip() {
-    assert_eq!(passed_in_silence(0), [13]);
-    assert_eq!(passed_in_silence(3), [13]);
+    assert_eq!(passed_in_silence(0, &[]), [13]);
+    assert_eq!(passed_in_silence(3, &[]), [13]);
+}
+
+/// One that did would make the liars a majority with the asker.
+#[test]
+fn empty_disks_copy_no_lie_of_a_minority() {
+    assert_eq!(passed_in_silence(3, &[4, 5, 6]), [13]);
 }
 
 /// This shows that the lies arrive.
 #[test]
 fn liars_that_are_a_majority_with_the_asker_are_believed() {
-    assert_eq!(passed_in_silence(4), [11, 12, 13]);
+    assert_eq!(passed_in_silence(4, &[]), [11, 12, 13]);
 }

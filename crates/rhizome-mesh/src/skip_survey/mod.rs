@@ -3,9 +3,12 @@
 //! A height is proven once over half of the witnesses have named the very block above it, have promised no receipt
 //! there, and have had nothing there or between. A witness that has pruned the height counts only while it remembers
 //! that it did so with a proof. So a node does not wait until it needs a proof: it [surveys](crate::survey) its new
-//! skips in batches, and its disk keeps the proofs. A chain without skips causes no survey.
+//! skips in batches, and its disk keeps the proofs. A chain without skips causes no such survey. A node also
+//! [copies](copy) the proofs that it has missed.
 //!
 //! A node that goes by its pins asks those what they have proven, since a pin may be cut off with the producer.
+
+mod copy;
 
 use std::time::Duration;
 
@@ -15,6 +18,7 @@ use rhizome_wire::names::Height;
 use rhizome_wire::spans::Spans;
 use rhizome_wire::wire::{Names, NamesRequest};
 
+use self::copy::ProofCopy;
 use crate::polls::Polls;
 use crate::survey::{Sheet, Survey};
 use crate::table::{Proof, Table};
@@ -44,6 +48,7 @@ struct Running {
 
 pub(crate) struct SkipSurvey {
     running: Option<Running>,
+    copy: ProofCopy,
     /// When the last survey began, and the newest height then.
     begun: (Time, Height),
     /// The lowest block that the last survey had no room for. The next one begins there.
@@ -58,6 +63,7 @@ impl SkipSurvey {
     pub fn new(now: Time) -> SkipSurvey {
         SkipSurvey {
             running: None,
+            copy: ProofCopy::new(now),
             begun: (now, Height::ZERO),
             left_out: None,
             due_at: now,
@@ -66,6 +72,7 @@ impl SkipSurvey {
     }
 
     pub fn handle_names(&mut self, from: PeerId, names: &Names) {
+        self.copy.handle_names(from, names);
         if let Some(running) = &mut self.running {
             running.survey.handle_names(from, names);
             running.has_news = true;
@@ -81,8 +88,11 @@ impl SkipSurvey {
         closed: &Spans,
         table: &mut Table,
     ) -> Vec<(PeerId, NamesRequest)> {
-        if let Some(running) = &mut self.running {
+        if let Some(running) = &mut self.running
+            && std::mem::take(&mut running.has_news)
+        {
             running.review(now, polls, closed, table);
+            running.review_absent(polls, table);
         }
         self.running.take_if(|running| running.is_over(now, table));
         let is_busy = self.running.as_ref().is_some_and(|running| running.answered_at.is_none());
@@ -93,8 +103,10 @@ impl SkipSurvey {
             self.running = Running::begin(polls.stamp(now), &self.next_skips(table));
             self.begun = (now, table.newest().unwrap_or(Height::ZERO));
         }
-        let Some(Running { survey, .. }) = &mut self.running else { return Vec::new() };
-        let mut requests = survey.poll_round(now, polls.members());
+        let mut requests = self.copy.handle_upkeep(now, polls, table);
+        if let Some(Running { survey, .. }) = &mut self.running {
+            requests.extend(survey.poll_round(now, polls.members()));
+        }
         for (_, request) in &mut requests {
             request.is_second_hand = polls.is_second_hand();
             request.wants_proven = true;
@@ -145,7 +157,7 @@ impl Running {
     fn review(&mut self, now: Time, polls: &Polls, closed: &Spans, table: &mut Table) {
         let sheets = Vec::from_iter(self.survey.sheets());
         let answered = sheets.iter().map(|&(member, sheet)| (member, sheet.post));
-        if !std::mem::take(&mut self.has_news) || !polls.is_most(answered, true) {
+        if !polls.is_most(answered, true) {
             return;
         }
         self.answered_at.get_or_insert(now);
@@ -160,6 +172,19 @@ impl Running {
             (header.height(), proof)
         });
         table.record_proofs(Vec::from_iter(proofs));
+    }
+
+    /// Makes the table wait for absent witnesses if an answer shows that an open skip has been proven elsewhere.
+    fn review_absent(&self, polls: &Polls, table: &mut Table) {
+        let sheets = Vec::from_iter(self.survey.sheets());
+        let is_proven_elsewhere = |header: &SignedHeader| {
+            sheets.iter().any(|(_, sheet)| sheet.proven.contains(header.height().below()))
+        };
+        if sheets.len() >= polls.members().count() || self.open(table).next().is_none() {
+            table.set_awaits_absent(false);
+        } else if self.open(table).any(is_proven_elsewhere) {
+            table.set_awaits_absent(true);
+        }
     }
 
     /// The headers that are asked about and still open.
@@ -184,15 +209,15 @@ struct Said {
 impl Said {
     fn by(sheet: &Sheet, header: &SignedHeader) -> Said {
         let below = header.height().below();
-        if let Some(proven) = sheet.proven.highest_first().find(|span| span.contains(&below)) {
-            let previous = proven.start().below();
-            return Said::new(header, previous, Some(previous));
-        }
         let floor = sheet.floor_at(header.fields().previous.plus(1)..=header.height());
         let used = sheet.names.range(..=below).next_back().map(|(&height, _)| height);
         let used = used.max(sheet.closed.highest_up_to(below)).unwrap_or(Height::ZERO);
         let name = sheet.names.get(&header.height()).filter(|name| name.hash == header.hash());
-        Said::new(header, used.max(floor), name.map(|name| name.previous))
+        let promise = Said::new(header, used.max(floor), name.map(|name| name.previous));
+        let proven = sheet.proven.highest_first().find(|span| span.contains(&below));
+        let proven =
+            proven.map_or(below, |span| span.start().below().max(header.fields().previous));
+        Said { previous: promise.previous.min(proven), least: promise.least.min(proven) }
     }
 
     fn by_me(table: &Table, closed: &Spans, header: &SignedHeader) -> Said {
