@@ -104,6 +104,13 @@ impl Generators {
         decompress(split(bytes, MAX_WIDTH)?).map(Self::new).ok_or(ParseError::InvalidPoint)
     }
 
+    /// Whether [`parse`](Self::parse) would take these bytes. It builds no tables, which are most of that call's time.
+    pub fn are_valid(bytes: &[u8]) -> bool {
+        split(bytes, MAX_WIDTH).is_ok_and(|encoded| {
+            curve::Points::decode(encoded).is_some() || decompress(encoded).is_some()
+        })
+    }
+
     /// The compressed points, one after another.
     pub fn to_bytes(&self) -> Vec<u8> {
         self.points.iter().flat_map(|point| point.compress().to_bytes()).collect()

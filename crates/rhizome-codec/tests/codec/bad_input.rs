@@ -59,6 +59,7 @@ fn invalid_points_and_impossible_counts_are_refused() {
     ] {
         assert_eq!(Commitments::parse(&bytes).unwrap_err(), error);
         assert_eq!(Generators::parse(&bytes).unwrap_err(), error);
+        assert!(!Generators::are_valid(&bytes));
     }
     assert_eq!(Commitments::parse(&good.repeat(33)).unwrap_err(), ParseError::Shape);
 }

@@ -47,6 +47,11 @@ fn check_archived(body: Vec<u8>) {
 }
 
 #[test]
-fn the_corpus_passes() {
-    crate::replay::replay("api", check);
+fn the_corpus_passes_whole_and_cut_short_and_with_any_byte_changed() {
+    crate::replay::replay("api", |input| {
+        for place in 0..input.len() {
+            check(&input[..=place]);
+            check(&[&input[..place], &[input[place] ^ 1], &input[place + 1..]].concat());
+        }
+    });
 }

@@ -17,10 +17,15 @@ use super::blocks::{SYNC_PATIENCE, bad_query};
 use super::error::Refusal;
 use super::upload::{Upload, too_large};
 use crate::membership::aside;
-use crate::{ReloadOptions, Reloaded, Stopped};
+use crate::{ReloadOptions, Reloaded, Roster, Stopped};
 
 /// Room for 10,000 producers at the usual MTU, or for the most members that a roster can have.
 const MAX_BYTES: usize = 32 << 20;
+
+/// The TOML parser needs up to 100 bytes for each mark, such as a comma, and 1 KB for each that opens a table. So 30 MiB
+/// of `1,` took 2.6 GB. These are what the most members need, with a name, a salt, a stake and a proof each.
+const MAX_MARKS: usize = 64 * Roster::MAX_MEMBERS;
+const MAX_OPENINGS: usize = 8 * Roster::MAX_MEMBERS;
 
 type Options = Result<Query<ReloadOptions>, QueryRejection>;
 
@@ -50,6 +55,7 @@ pub async fn put(
     let upload = Upload::read(&context.uploads, &headers, body, MAX_BYTES).await?;
     let Query(options) = options.map_err(bad_query)?;
     let Upload { bytes, room } = upload.ok_or_else(|| too_large("a roster", MAX_BYTES))?;
+    check_marks(&bytes)?;
     let change = async {
         let (turn, node) =
             (context.rosters.change.clone().lock_owned().await, context.node.clone());
@@ -65,6 +71,17 @@ pub async fn put(
         Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "slow_disk", message)
     })?;
     Ok(Json(outcome.map_err(|_| Stopped)??))
+}
+
+fn check_marks(text: &[u8]) -> Result<(), Refusal> {
+    let marks = text.iter().filter(|byte| !byte.is_ascii_alphanumeric()).count();
+    let openings = text.iter().filter(|byte| matches!(byte, b'[' | b'{' | b'.')).count();
+    if marks <= MAX_MARKS && openings <= MAX_OPENINGS {
+        return Ok(());
+    }
+    let message =
+        format!("this has more values and tables than a roster of {} members", Roster::MAX_MEMBERS);
+    Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message))
 }
 
 pub async fn reload(State(context): Ctx, options: Options) -> Result<Json<Reloaded>, Refusal> {

@@ -241,7 +241,7 @@ impl Member {
         if found < needed {
             return Err(MemberFault::TooFewGenerators { found, needed });
         }
-        if self.producer && Generators::parse(&self.generators[..needed * POINT_BYTES]).is_err() {
+        if self.producer && !Generators::are_valid(&self.generators[..needed * POINT_BYTES]) {
             return Err(MemberFault::Generators);
         }
         Ok(())

@@ -1,10 +1,14 @@
 //! A `PUT` that returns at signing, what a delivery says of its block, and `Range`.
 
+use std::process::Command;
+
 use rhizome_node::BlockHash;
 use rustix::process::Signal;
 use serde_json::json;
 
+use crate::commands::text;
 use crate::network::{Network, block, eventually};
+use crate::python::lacks_python;
 
 #[test]
 fn a_put_without_confirmation_is_a_202_and_the_node_confirms_the_block_by_itself() {
@@ -85,4 +89,28 @@ fn a_range_gives_those_bytes_from_memory_and_from_disk() {
             expected
         );
     }
+}
+
+#[test]
+fn the_python_client_has_the_options_the_roster_and_the_evidence() {
+    const SCRIPT: &str = r#"
+import client, sys
+node = client.Node(sys.argv[1], patience=60)
+signed = node.publish(1, b"0123456789", note=b"hi", confirm=False)
+assert signed["confirmed"] is False
+assert node.block(1, signed["hash"], range(2, 5)) == b"234"
+assert next(node.deliveries())[1]["note"] == b"hi".hex()
+first = node.roster()
+named = first + 'name = "Zo\u00eb"'
+assert node.set_roster(named, dry_run=True)["dry_run"] and node.roster() == first
+assert not node.set_roster(named)["dry_run"] and node.status()["name"] == "Zo\u00eb"
+print(node.evidence())
+"#;
+    if lacks_python() {
+        return;
+    }
+    let (network, mut python) = (Network::ready(1), Command::new("python3"));
+    python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples"));
+    python.args(["-B", "-c", SCRIPT, &network.nodes[0].files.api.to_string()]);
+    assert_eq!(text(&mut python), "[]\n");
 }

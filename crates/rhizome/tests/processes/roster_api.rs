@@ -116,6 +116,9 @@ fn a_refused_roster_changes_nothing_and_a_dry_run_gives_the_same_reason() {
         put(node, query, &next).assert_error(400, "bad_query");
     }
     put(node, "", vec![b' '; (32 << 20) + 1]).assert_error(413, "too_large");
+    for values in ["1,".repeat(15 << 20), "{a=1},".repeat(1 << 20)] {
+        put(node, "", format!("a = [{values}]")).assert_error(413, "too_large");
+    }
     let compressed = [("content-encoding", "gzip")];
     node.request("PUT", "/v1/roster", &compressed, &next).assert_error(415, "encoded");
     node.request_as_stranger("PUT", "/v1/roster", &[], &next).assert_error(401, "unauthorized");
