@@ -3,11 +3,13 @@
 //! Slots do not go to whoever comes first, because a hostile member can dial everyone and always
 //! has room. Every pair has a [`Price`] that both ends work out alike and neither can lower, and a
 //! cheaper link displaces a dearer one. The graph so settles into a stable matching (Gale and
-//! Shapley, 1962), in which dialling everyone earns little more than one's share of the roster.
+//! Shapley, 1962), in which dialling everyone earns little more than one's share of the stake.
 //!
 //! As in Bitcoin Core's eviction of inbound peers, a few neighbours are protected first:
 //!
-//! - Those with the lowest lots, however far away. These are the graph's random links.
+//! - Those with the lowest lots, however far away. These are the graph's random links. Stake counts
+//!   in all but [`SEAT_SLOTS`] of them. Without those, the rich and the poor would each link only
+//!   with their like.
 //! - [`NEEDY_SLOTS`] that say that they have few others, like HyParView's high-priority requests
 //!   (Leitão et al., DSN 2007). Anyone can say so, and liars gain those slots and no more. A
 //!   producer has the same claim, so that it gets the links that it chooses.
@@ -17,7 +19,9 @@ use std::time::Duration;
 use rhizome_link::PeerId;
 
 /// How many slots a claim of need can win or keep.
-const NEEDY_SLOTS: usize = 2;
+pub(super) const NEEDY_SLOTS: usize = 2;
+/// How many of the random slots go by lot whatever the stake, if that is no more than half.
+const SEAT_SLOTS: usize = 2;
 /// A link displaces only one that costs this many times as much, as it would at twice the distance.
 /// Round trips are not exact, and a change of neighbours disturbs the trees.
 const MARGIN: f32 = 8.0;
@@ -29,6 +33,9 @@ const HOP_MS: f32 = 10.0;
 pub(super) struct Price {
     /// A hash of the two keys, spread evenly between 0 and 1.
     pub lot: f32,
+    /// The peer's stake, as a multiple of the mean. The pair's price is divided by both stakes, but a node's own
+    /// changes no order among its links, and is left out.
+    pub stake: f32,
     /// The least round trip that has been measured.
     pub rtt: Duration,
 }
@@ -36,7 +43,17 @@ pub(super) struct Price {
 impl Price {
     /// Distance counts most. The lot keeps the nodes of one city from linking only with each other.
     pub fn cost(self) -> f32 {
-        self.lot * (self.rtt.as_secs_f32() * 1e3 + HOP_MS).powi(3)
+        self.staked_lot() * (self.rtt.as_secs_f32() * 1e3 + HOP_MS).powi(3)
+    }
+
+    /// The chance that this is below a small bar is in proportion to the stake, however many seats share that.
+    fn staked_lot(self) -> f32 {
+        self.lot / self.stake
+    }
+
+    /// The better of the two lots by which a random slot can be won.
+    pub fn best_lot(self) -> f32 {
+        self.lot.min(self.staked_lot())
     }
 }
 
@@ -50,9 +67,7 @@ pub(super) struct Bid {
 
 /// The one of the `held` links that a newcomer displaces, if any. `random` slots go by lot alone.
 pub(super) fn displaced(held: &[Bid], newcomer: Bid, random: usize) -> Option<PeerId> {
-    let mut bids = [held, &[newcomer]].concat();
-    bids.sort_by(|a, b| a.price.lot.total_cmp(&b.price.lot));
-    let mut open = bids.split_off(random.min(held.len()));
+    let mut open = without_random(held, newcomer, random);
     let wins_by_lot = open.iter().all(|bid| bid.peer != newcomer.peer);
     open.retain(|bid| bid.peer != newcomer.peer);
     open.sort_by(|a, b| b.price.cost().total_cmp(&a.price.cost()));
@@ -64,13 +79,27 @@ pub(super) fn displaced(held: &[Bid], newcomer: Bid, random: usize) -> Option<Pe
     (wins_by_lot || wins_by_need || wins_by_cost).then_some(dearest.peer)
 }
 
+/// The links, of the `held` ones and a newcomer's, that get none of the `random` slots.
+pub(super) fn without_random(held: &[Bid], newcomer: Bid, random: usize) -> Vec<Bid> {
+    let random = random.min(held.len());
+    let by_seat = SEAT_SLOTS.min(random / 2);
+    let mut bids = [held, &[newcomer]].concat();
+    bids.sort_by(|a, b| a.price.lot.total_cmp(&b.price.lot));
+    bids[by_seat..].sort_by(|a, b| a.price.staked_lot().total_cmp(&b.price.staked_lot()));
+    bids.split_off(random)
+}
+
 #[cfg(test)]
 mod tests {
     use super::super::fixtures::ms;
     use super::*;
 
     fn bid(peer: u32, lot: f32, rtt_ms: u64) -> Bid {
-        Bid { peer: PeerId(peer), price: Price { lot, rtt: ms(rtt_ms) }, is_needy: false }
+        Bid {
+            peer: PeerId(peer),
+            price: Price { lot, stake: 1.0, rtt: ms(rtt_ms) },
+            is_needy: false,
+        }
     }
 
     /// Peers 0 and 1 are far and have the lowest lots. Of the rest, the highest is the dearest.

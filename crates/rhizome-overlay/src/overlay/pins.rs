@@ -11,8 +11,9 @@ use std::time::Duration;
 use rhizome_link::{Addresses, Budget, PeerId, Time};
 use serde::{Deserialize, Serialize};
 
+use super::lots::{eligible, lot};
 use super::neighbours::{MAX_NEIGHBOURS, Role};
-use super::pool::{eligible, lot, session_budget};
+use super::pool::session_budget;
 use crate::identity::Identity;
 use crate::names::PublicKey;
 use crate::roster::{Member, MemberAddress, Roster, Standing};

@@ -7,7 +7,7 @@
 pub enum DialReason {
     /// The dialler asks for a free slot, or that of a costlier link.
     Plain = 0,
-    /// The dialler has few neighbours, or none with a route to a producer.
+    /// The dialler has few neighbours, or none that brings it blocks or a route to a producer.
     Urgent = 2,
 }
 
@@ -20,7 +20,7 @@ impl DialReason {
 /// What a node says about itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Beacon {
-    /// How many neighbours the node has.
+    /// How many neighbours the node has. One that depends on a slot for the needy says that it has few.
     pub degree: u8,
     /// Whether the node has a free slot.
     pub has_vacancy: bool,

@@ -121,6 +121,18 @@ impl World {
         World { now: Time::ZERO, nodes, roster, tuning, datagrams: 0, loss, queue, rng }
     }
 
+    /// Gives each node a stake. Those that run honestly reload.
+    pub fn set_stakes(&mut self, stake: impl Fn(usize) -> u64) {
+        let member = |node| Member { stake: stake(node), ..self.roster.member(id(node)).clone() };
+        let members = (0..self.nodes.len()).map(member).collect();
+        let next = Roster::new("test", 1500, 1 << 20, Schedule::Any, members).expect("some stake");
+        self.roster = Arc::new(self.roster.succeeded_by(&next).expect("the same network"));
+        for node in Vec::from_iter(self.honest()) {
+            let roster = self.roster.clone();
+            self.act(node, |overlay, now| overlay.set_peers(now, roster, &[]));
+        }
+    }
+
     pub fn start(&mut self, node: usize, remembered: &[PeerId]) {
         self.stop(node);
         let (identity, roster) = (&self.nodes[node].identity, self.roster.clone());
