@@ -96,6 +96,24 @@ fn a_polluter_beside_the_producer_is_cut_off_and_nothing_of_it_spreads() {
 }
 
 #[test]
+fn a_small_mesh_delivers_every_block_of_each_profile() {
+    let profiles = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/profiles");
+    for (name, producers, blocks) in
+        [("many-proposers", 5, "25"), ("fast-leader", 2, "5"), ("big-block", 2, "2")]
+    {
+        let profile = fs::read_to_string(profiles.join(name).with_extension("toml")).unwrap();
+        let is_kept = |line: &&str| !line.starts_with("producers") && !line.starts_with("p99_ms");
+        let rest = Vec::from_iter(profile.lines().filter(is_kept)).join("\n");
+        let (_dir, mut command) = devnet(&format!("warmup_s = 5\nproducers = {producers}\n{rest}"));
+        let live = report(command.args(["--nodes", "8", "--blocks", blocks]));
+        for promise in ["right-bytes", "once", "clean", "fair"] {
+            assert_eq!(live["promises"][promise], "held", "{name}: {live:#}");
+        }
+        assert!(live["latency_ms"]["max"].is_number(), "{name}: {live:#}");
+    }
+}
+
+#[test]
 fn hidden_members_and_followers_deliver_behind_lossy_links_and_after_a_crash() {
     let (_dir, mut command) = devnet(
         r#"
