@@ -48,7 +48,7 @@ pub(super) const PATH: Policy = Policy {
 const HEADROOM: f64 = 1.5;
 /// The fewest packets in an interval.
 const MIN_PACKETS: u64 = 40;
-/// Every neighbour gets at least this share of the downlink, for what is requested of it next.
+/// Every neighbour gets at least this share of a full downlink, for what is requested of it next.
 const LEAST_SHARE: f64 = 0.02;
 /// The time constant of [`RecentRate`], in seconds.
 const RECENT: f64 = 0.1;
@@ -218,15 +218,18 @@ impl DownlinkControl {
     /// The rate at which a neighbour may send, if it is to have this share of the downlink.
     ///
     /// No sender uses all of its grant, so the grants add up to more than the operator's ceiling until
-    /// arrivals come close to it. Homa overcommits its downlink for the same reason.
+    /// arrivals come close to it. Homa overcommits its downlink for the same reason. A small block is over
+    /// before a new grant could reach its senders, so a downlink with room gives each at least an equal share.
     pub fn grant(&self, slot: Slot, share: f64) -> Grant {
         let total =
             self.meter.limit.limit().min(if self.is_at_most { self.most } else { f64::MAX });
         let path = self.links.get(slot).map(|link| &link.path.limit);
-        let arriving = (total * share.max(LEAST_SHARE)).min(path.map_or(total, Limit::limit));
+        let is_full = self.is_at_most || self.found().is_some();
+        let least = if is_full { LEAST_SHARE } else { 1.0 / self.links.len().max(1) as f64 };
+        let arriving = (total * share.max(least)).min(path.map_or(total, Limit::limit));
         Grant {
             bits_per_s: (arriving / (1.0 - self.random_loss(slot))) as u64,
-            is_narrow: self.is_at_most || self.found().or(self.path_limit(slot)).is_some(),
+            is_narrow: is_full || self.path_limit(slot).is_some(),
         }
     }
 
