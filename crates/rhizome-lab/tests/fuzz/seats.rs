@@ -176,6 +176,18 @@ impl Star {
         (header, part)
     }
 
+    /// Publishes a small block and serves it to twelve overlays. Returns its header, and when it was born.
+    fn serve_twelve(&mut self) -> (SignedHeader, Time) {
+        let plan = BlockPlan { at: Duration::ZERO, height: 1, size: 1000, producer: 0 };
+        self.hub.publish(self.now, Height(1), Hollow::<true>::block(&plan, 1)).expect("a block");
+        self.run(10);
+        let (header, born) = (self.hub.header(Height(1)).expect("a header").clone(), self.now);
+        assert!((1..=11).all(|node| self.is_served(node, &header)));
+        self.swap(1, 12);
+        assert!(self.is_served(12, &header));
+        (header, born)
+    }
+
     /// One overlay leaves in good order, and another takes its slot.
     fn swap(&mut self, leaves: usize, comes: usize) {
         self.others[leaves - 1].ban(self.now, HUB);
@@ -189,19 +201,7 @@ impl Star {
 #[test]
 fn a_block_that_twelve_peers_have_finished_with_is_served_to_a_thirteenth_only_after_a_fault() {
     let mut star = Star::new();
-    let (at, size) = (Duration::ZERO, 1000);
-    star.hub
-        .publish(
-            star.now,
-            Height(1),
-            Hollow::<true>::block(&BlockPlan { at, height: 1, size, producer: 0 }, 1),
-        )
-        .unwrap();
-    star.run(10);
-    let (header, born) = (star.hub.header(Height(1)).unwrap().clone(), star.now);
-    assert!((1..=11).all(|node| star.is_served(node, &header)));
-    star.swap(1, 12);
-    assert!(star.is_served(12, &header));
+    let (header, born) = star.serve_twelve();
     star.swap(3, 13);
     while star.now - born < Duration::from_millis(3000) {
         star.run(1);
@@ -217,6 +217,38 @@ fn a_block_that_twelve_peers_have_finished_with_is_served_to_a_thirteenth_only_a
     }
     assert!(star.is_served(2, &header));
     assert!(star.is_served_if(13, &header, true));
+}
+
+#[test]
+fn a_new_neighbour_is_no_thirteenth_peer_until_its_other_neighbours_have_had_a_second() {
+    let mut star = Star::new();
+    let (header, _) = star.serve_twelve();
+    star.run(4100);
+    star.swap(3, 13);
+    assert!(!star.is_served_if(13, &header, true));
+    star.run(1000);
+    assert!(star.is_served_if(13, &header, true));
+}
+
+#[test]
+fn a_newcomer_gets_the_place_of_a_holder_that_exchanged_nothing() {
+    let is_served = |has_exchanged: bool| {
+        let mut star = Star::new();
+        let (header, bytes) = draft::<Hollow>(1, 1, 30_000);
+        let header = header.sign::<Hollow>(&IDENTITIES[1]);
+        let part = Part::new::<Hollow>(&header, &bytes, 0);
+        star.send(1, &frames::live_header(&header));
+        star.run(5);
+        assert!((1..=10 + u8::from(has_exchanged)).all(|node| !star.completes(node, &part, 1)));
+        star.swap(1, 12);
+        assert!(star.completes(12, &part, 40));
+        let whole = frames::status(&header, RankReport::new(32, true, false));
+        star.send(11, &Frame::Feedback(whole).to_vec());
+        star.run(500);
+        star.swap(3, 13);
+        star.is_served(13, &header)
+    };
+    assert_eq!([false, true].map(is_served), [true, false]);
 }
 
 #[test]

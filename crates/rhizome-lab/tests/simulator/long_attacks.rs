@@ -9,7 +9,7 @@ use rhizome_lab::report::Verdict;
 use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::Arithmetic;
 
-use crate::{assert_no_breach, assert_none_breaks, play, scenario};
+use crate::{assert_none_breaks, play, scenario};
 
 const BLOCKS: usize = 64;
 /// Enough generations for every stripe to carry one.
@@ -22,8 +22,6 @@ const TOO_COSTLY: &[Behaviour] = &[
     Behaviour::Pecker,
     Behaviour::Herald,
 ];
-/// It has a test of its own, which is expected to fail.
-const FRAMER: &str = "framer";
 
 const FILES: &[(&str, &str)] = &[
     ("hostile-around-producer", include_str!("../../../../scenarios/hostile-around-producer.toml")),
@@ -53,16 +51,8 @@ fn breaches_by(attacker: &str, seed: u64) -> Vec<String> {
 fn no_kind_of_attacker_does_harm_in_the_long_run() {
     let attacks =
         Behaviour::all().filter(|it| *it != Behaviour::Observer && !TOO_COSTLY.contains(it));
-    let kinds: Vec<_> =
-        attacks.map(|attack| attack.to_string()).filter(|name| name != FRAMER).collect();
+    let kinds: Vec<_> = attacks.map(|attack| attack.to_string()).collect();
     assert_none_breaks(kinds, |name| breaches_by(name, Scenario::default().seed));
-}
-
-#[test]
-#[ignore = "takes minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "only the limit on peers is broken")]
-fn nor_does_a_framer() {
-    assert_no_breach(&breaches_by(FRAMER, Scenario::default().seed));
 }
 
 #[test]

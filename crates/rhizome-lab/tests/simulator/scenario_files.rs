@@ -8,13 +8,11 @@ use rhizome_lab::plan::{Action, Disk, Plan, Role};
 use rhizome_lab::report::Verdict;
 use rhizome_lab::sim::Arithmetic;
 
-use crate::{assert_no_breach, assert_none_breaks, play, scenario};
+use crate::{assert_none_breaks, play, scenario};
 
 const MOST_NODES: usize = 40;
 /// Our own aim. The promise allows a minute.
 const CATCH_UP_MS: f64 = 40_000.0;
-/// It has a test of its own, which is expected to fail.
-const SHOWCASE: &str = "showcase.toml";
 
 fn directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
@@ -49,18 +47,10 @@ fn no_scenario_file_breaks_a_promise() {
     let mut files: Vec<PathBuf> =
         directory().read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
     files.retain(|path| path.extension().is_some_and(|extension| extension == "toml"));
-    files.retain(|path| !path.ends_with(SHOWCASE));
     files.sort();
     assert!(!files.is_empty());
 
     assert_none_breaks(files, |file| breaches(file));
-}
-
-#[test]
-#[ignore = "takes minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "only the limit on peers is broken")]
-fn nor_does_the_showcase() {
-    assert_no_breach(&breaches(&directory().join(SHOWCASE)));
 }
 
 /// What `rhizome devnet` plays on up to four cores. The producer's one honest neighbour has nobody to pass blocks to.

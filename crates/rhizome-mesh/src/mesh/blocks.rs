@@ -20,7 +20,7 @@ use rhizome_wire::wire::{Feedback, Frame, PieceHead};
 use super::Mesh;
 use crate::answers;
 use crate::polls::Holdings;
-use crate::table::{self, Dispute, Entry, Role};
+use crate::table::{self, Entry, Role};
 
 impl<B: Backend> Mesh<B> {
     /// Passes the table's changes on to the components that they concern.
@@ -66,7 +66,7 @@ impl<B: Backend> Mesh<B> {
             Report::SecondManifest(id) => {
                 // Any member can sign a header that is not listed, so its manifests dispute nothing.
                 let is_listed = self.table.attempt(id.height) == Some(id);
-                if is_listed && self.table.dispute(id.height, Dispute::SameBlock) {
+                if is_listed && self.table.record_second_manifest(id.height) {
                     self.multicast.out.counters.producer_faults += 1;
                 }
             }

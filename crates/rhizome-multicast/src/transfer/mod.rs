@@ -4,7 +4,7 @@
 //! |---|---|
 //! | [`assembly`] | what this node has of the block |
 //! | [`availability`] | what its peers have |
-//! | [`peer_set`] | which peers may take part |
+//! | [`peer_set`], [`admission`] | which peers may take part |
 //! | [`download`] | whom each generation is requested from, and when to ask someone else |
 //! | [`upload`] | what each peer has been sent, and how much more it needs |
 //! | [`seeding`] | at the producer, how each generation got into the mesh |
@@ -14,6 +14,7 @@
 //! [`Transfer`] passes events between them. A transfer is one *attempt* at its block: if it fails,
 //! a new one starts from nothing. A [`Slot`] is a neighbour's index in the per-neighbour tables.
 
+mod admission;
 mod assembly;
 mod availability;
 mod download;
@@ -75,6 +76,8 @@ pub struct Transfer<B: Backend> {
     spread: Option<Spread>,
     /// An earlier transfer of the block has exchanged pieces.
     is_resumed: bool,
+    /// Its producer was caught cheating in an earlier transfer, so more peers are no cure for a stall.
+    is_forged: bool,
     /// Somebody has asked for the block by hash, and is waiting.
     is_sought: bool,
     is_ending: bool,
@@ -98,6 +101,7 @@ impl<B: Backend> Transfer<B> {
             seeding: None,
             spread: None,
             is_resumed: false,
+            is_forged: false,
             is_sought: false,
             is_ending: false,
             has_refused_pieces: false,
@@ -233,7 +237,7 @@ impl<B: Backend> Transfer<B> {
         self.seeding.as_ref().map_or(0, Seeding::released)
     }
 
-    // ---- Starting, and the peers that take part ----
+    // ---- Starting ----
 
     /// Marks the block as this node's own, of which `parity` parity generations are sent even if no
     /// stripe fails. `is_first` says that the block has never been sent before.
@@ -246,26 +250,6 @@ impl<B: Backend> Transfer<B> {
     /// See [`Assembly::begin_withheld`].
     pub fn begin_withheld(&mut self) {
         self.assembly.begin_withheld();
-    }
-
-    /// Counts the peers of the block's earlier transfers towards the limit on peers.
-    pub fn resume(&mut self, former: Vec<PeerId>) {
-        self.is_resumed |= !former.is_empty();
-        self.peer_set.inherit(former);
-    }
-
-    /// Admits neighbours while there is room: parents first, then the oldest.
-    fn choose_peers(&mut self, now: Time, around: &Neighbourhood) {
-        self.peer_set.inherit(around.neighbours.draining(now));
-        let forest = around.trees.forest(self.assembly.root());
-        let mut neighbours: Vec<_> = around.neighbours.iter().collect();
-        neighbours.sort_by_key(|&(slot, neighbour)| {
-            let is_parent = forest.is_some_and(|forest| forest.subscriptions(slot).0 > 0);
-            (!is_parent, neighbour.joined_at)
-        });
-        for (slot, _) in neighbours {
-            self.admit(now, slot, false, around);
-        }
     }
 
     /// Names the member whose trees the block goes down, if that is not its producer.
@@ -326,77 +310,6 @@ impl<B: Backend> Transfer<B> {
     /// Fills the transfer with what the disk had.
     pub fn load(&mut self, now: Time, manifests: Vec<Bytes>, bytes: &Bytes) {
         self.assembly.load(now, manifests, bytes);
-    }
-
-    pub fn neighbour_joined(&mut self, now: Time, slot: Slot, around: &Neighbourhood) {
-        let block = &self.assembly;
-        let is_gathering = block.born().is_some() && block.stage() == Stage::Gathering;
-        if (block.is_live(now) || is_gathering) && self.admit(now, slot, false, around) {
-            let view = View::new(now, &self.assembly, &self.availability, around);
-            self.download.ask_newcomer(&view, slot);
-            self.download.feedback().hurry(now, slot, Repeats::Once);
-        }
-    }
-
-    /// Forgets a neighbour. One that has `failed` may be replaced at once.
-    pub fn neighbour_left(&mut self, slot: Slot, id: PeerId, failed: bool) {
-        self.record_requests(slot, id);
-        self.peer_set.leave(id, failed);
-        self.availability.leave(slot);
-        self.download.leave(slot);
-        self.upload.leave(slot);
-        if let Some(seeding) = &mut self.seeding {
-            seeding.leave(slot);
-        }
-        if let Some(spread) = &mut self.spread {
-            spread.leave(slot);
-        }
-    }
-
-    /// Answers a neighbour that repeats the header, which it does until it gets feedback. Returns
-    /// whether the neighbour takes part.
-    pub fn acknowledge_header(&mut self, now: Time, slot: Slot, around: &Neighbourhood) -> bool {
-        let is_admitted = self.admit(now, slot, false, around);
-        if is_admitted {
-            self.download.feedback().hurry(now, slot, Repeats::None);
-        }
-        is_admitted
-    }
-
-    /// Asks a neighbour that offers the block for its ranks, if it is not yet a peer and may become one.
-    pub fn invite(&mut self, now: Time, slot: Slot, around: &Neighbourhood) {
-        if !self.peers().contains(slot) && self.admit(now, slot, self.is_recovering(now), around) {
-            self.download.feedback().hurry(now, slot, Repeats::Once);
-        }
-    }
-
-    /// Makes a neighbour a peer, if the [`peer_set`] has room. Returns whether it is one now.
-    ///
-    /// This is the only way to become a peer, and only peers are asked for pieces, sent pieces or
-    /// have their pieces used. The limit is waived for an exchange `after_fault`, once the block is
-    /// no longer live: see [`Self::is_recovering`].
-    pub fn admit(
-        &mut self,
-        now: Time,
-        slot: Slot,
-        after_fault: bool,
-        around: &Neighbourhood,
-    ) -> bool {
-        let Some(neighbour) = around.neighbours.get(slot) else { return false };
-        let is_waived = after_fault && !self.assembly.is_live(now);
-        if !self.peers().contains(slot) && (self.peer_set.admit(neighbour.id) || is_waived) {
-            self.availability.join(slot);
-            self.download.join(slot);
-        }
-        self.peers().contains(slot)
-    }
-
-    /// Ends the transfer. Returns the peers that count towards the limit in the block's next one.
-    pub fn take_peers(&mut self, around: &Neighbourhood) -> Vec<PeerId> {
-        for (slot, neighbour) in around.neighbours.iter() {
-            self.record_requests(slot, neighbour.id);
-        }
-        std::mem::take(&mut self.peer_set).into_exchanged()
     }
 
     // ---- Receiving ----
@@ -662,9 +575,7 @@ impl<B: Backend> Transfer<B> {
         around: &Neighbourhood,
         uplink: &mut Uplink,
     ) -> Option<bool> {
-        // A node that lacks the block itself cannot help the sender to recover.
-        let after_fault = feedback.is_recovering && self.assembly.lacking() == 0;
-        if !self.admit(now, slot, after_fault, around) {
+        if !self.admit_sender(now, slot, feedback, around) {
             return None;
         }
         if !self.has_answered(slot) {
@@ -924,23 +835,6 @@ impl<B: Backend> Transfer<B> {
             self.view(now, around).forest.and_then(|forest| forest.parent(generation % STRIPES));
         if let Some(parent) = parent.filter(|&slot| self.availability.expecting().contains(slot)) {
             self.availability.record_climbs_to(parent, generation);
-        }
-    }
-
-    /// Whether this node lacks the block because of a fault, and so may take it from any holder,
-    /// whatever the limit on peers at either end. The node was away while the block was live, or
-    /// wants the block by hash, or gets nothing more from the peers that it has.
-    fn is_recovering(&self, now: Time) -> bool {
-        let block = &self.assembly;
-        let was_away = block.born().is_none() && !self.is_resumed;
-        let is_stuck = block.stalled_for(now) > STANDSTILL * 2 && !self.waits_in_line();
-        block.lacking() > 0 && !block.is_own() && (was_away || self.is_sought || is_stuck)
-    }
-
-    /// Counts an open request as an exchange, since its pieces may be on their way.
-    fn record_requests(&mut self, slot: Slot, id: PeerId) {
-        if self.download.has_requests_with(slot) {
-            self.peer_set.record_exchange(id);
         }
     }
 }

@@ -28,6 +28,11 @@ impl PeerSet {
         self.has_exchanged.entry(peer).and_modify(|has_exchanged| *has_exchanged = true);
     }
 
+    /// Whether a peer has a place and has exchanged nothing.
+    pub fn is_unused(&self, peer: PeerId) -> bool {
+        self.has_exchanged.get(&peer) == Some(&false)
+    }
+
     /// Adds peers that pieces may have passed to or from before this transfer began.
     pub fn inherit(&mut self, peers: impl IntoIterator<Item = PeerId>) {
         for peer in peers {
