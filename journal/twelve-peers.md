@@ -34,6 +34,25 @@ None of those was built. Our first version also waived the limit between two nod
 
 Mix 2180731 now holds, as do 100 fresh mixes of the second edition. With that first version, nine cases of the regression suite with faults and attacks, 72 runs, moved the p99 by -0.2 ± 3.0 ms.
 
+## The last resort
+
+Five runs broke the limit at `2d855ab8`, and one of them failed CI. Their records showed two causes.
+
+- **A polluter moves on.** Its neighbours cut it off in mid-block. When the block stops being live it asks all its new neighbours at once, and the full ones serve it although others have room.
+  That was `showcase.toml` and two runs of the regression suite. An honest node that loses its neighbours sends the same packets.
+- **A producer spoils its own block.** Everybody is stuck on a `framer`'s or a `trapdoor-forger`'s block for a minute, and claims the waiver from each new neighbour.
+
+| Rule | Why |
+|---|---|
+| A newcomer gets the place of a holder that exchanged nothing, even while the block is live. | Only 40 % of the nodes had really used twelve places. |
+| A link gets no waiver in its first second. | Neighbours with room serve it first. |
+| A node that has had peers for a block tries those for a second, even if it seeks the block by hash. | Readiness seeks a framer's blocks by hash. |
+| A forged block gets no waiver unless it is sought, and never from its producer. | More peers are no cure. |
+
+They cured the showcase, and **little else that we could measure.** With four polluters among 18 nodes 2 of 30 seeds broke before and after, and with three among 30, 1 before and 2 after.
+In those four the thirteenth place was the producer's, which gets no pieces and so cuts nobody off, and most other members had cut the polluter off.
+The framer still broke it on one seed of two. To refuse there could leave a node without a confirmed block, so we did not.
+
 ## What remains
 
 - A node that is stuck for a second on a block older than 4 s counts as having had a fault. The checker does not agree if the node was never down,

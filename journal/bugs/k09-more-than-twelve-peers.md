@@ -1,6 +1,6 @@
 # K9. A node exchanges pieces of one block with more than twelve peers
 
-**Status:** open. **Found by:** outside review.
+**Status:** partly fixed. **Found by:** outside review.
 
 **How it showed.** Simulated: 19 peers at the producer in draw 402029, and 13 in draw 400397, which is inside the envelope.
 Once the checker counted hostile peers, the blocks of a `framer` and a `trapdoor-forger` had 13 too. The one that was read got its last peer after 14 s.
@@ -9,16 +9,16 @@ So did a few runs of the regression suite: 2 of 216 before the epochs, and 5 and
 **Cause.** Once a block is no longer live, rule S2 waives the limit for whoever says that it was away or is stuck. The waiver has no bound, and nobody can check
 the claim. In draw 400397 the claim was true: a node that had restarted 0.4 s before the block missed it, and 4 s later pulled it from seven holders. Three of those had twelve peers already.
 
-**Fix.** None.
+**Fix.** The waiver is now the last resort: see [the journal](../twelve-peers.md#the-last-resort).
 
 **Test.** `a_stalled_block_has_twelve_peers_too` in `crates/rhizome-lab/tests/simulator/limits.rs`.
 The run of `whoever_takes_far_more_than_its_share_is_shed` and `a_polluter_that_moves_on_is_no_thirteenth_peer` once showed it too. It has ceased to by chance, and
 both tests now pass with no excuse. `no_hostile_neighbour_is_a_thirteenth_peer`, beside the first test, plays seeds until one shows it with a hostile peer.
 With its four polluters among 18 nodes, 3 of 21 seeds do. In `hostile-around-victim.toml`, of which an earlier test played one seed, 1 of 16 does.
-At `54551e2d` two more runs show too many peers: the `framer`'s long run, with 14 that are all honest, and `showcase.toml`, with 13. Neither was traced, so this cause is an inference.
-They are the expected failures `nor_does_a_framer` and `nor_does_the_showcase`, with their workloads, seeds and limits unchanged. Any other breach still fails them.
+`nor_does_a_framer` is expected to fail, on the first of 16 seeds that shows it. Any other breach on its first seed still fails it.
+The fixes have `a_newcomer_gets_the_place_*` and `a_new_neighbour_is_no_thirteenth_*` in `fuzz/seats.rs`, and `showcase.toml` holds again.
 
-**Cost.** None.
+**Cost.** A node whose new neighbours have all served twelve waits a second longer for its first old block.
 
 **Still open.** After a stall or restarts, or if a hostile peer says that it was away, a node may serve an old block to more than twelve peers. That costs traffic only. The first test is expected to fail.
 No rule keeps both promises. A member that has lost its disk may find only holders that have served twelve, and `catch-up`, which comes first, says that one of them must serve it. A hostile member can send the very same packets.
