@@ -16,6 +16,7 @@ Once witnesses kept their proofs, each empty disk and each long absence still co
 - A survey covers 256 blocks at most. One of 4,000 was begun anew every 2 s, and never ended.
 - A node copies the proofs that it lacks from over half of the witnesses: below its floor after a start, in each hole between its headers that lasts 1 s, and in each gap.
 - A witness lists its proofs above its floor too. One that has taken office with an empty disk has closed those heights, and with a long window it prunes nothing for a long time.
+- A survey whose oldest skip is open goes on for the slower witnesses, although newer skips are due.
 - The watermark waits 30 s, not 5 s, if a witness has the proof and another has not answered. To wait so long for any absent witness made a node on an island keep too many blocks, and failed `a_node_that_prunes_while_it_cannot_ask_*`.
 
 **What was tried.** Real processes: one `storm` each with `SEED=628064978`, on an overloaded machine. None hid a confirmed block.
@@ -30,6 +31,12 @@ Once witnesses kept their proofs, each empty disk and each long absence still co
 A third always has an honest witness, and only liars under a sixth are promised to hide nothing. But three liars of eight then hide a confirmed block, and fail `a_lying_minority_hides_no_confirmed_block_under_a_rivals_skip`.
 Nor is it a whole cure: with `SEED=299663538` it gave 72 such gaps for 497 blocks.
 
+With copies, that seed still gave 26 for 2,174 blocks. Two faults fit its record, and each was then shown in a simulation: a survey made way for newer skips as soon as over half had answered,
+and a survey of only newer skips ended the wait for absent witnesses. With both fixed, one run gave none for 1,568 blocks.
+
+The run of 2,247 blocks broke the checks `once` and `no_silent_gap` at one node. Its client's cursor was refused after an old disk, and the log had forgotten its first 414 deliveries by then.
+The client had been told of all those heights before. [The guide](../../docs/node.md) allows that, and the checks do not.
+
 **Argued, and not built.**
 
 - *A witness is silent until it has copied.* That gains nothing. An asker gives up early only when over half cannot vouch, and then nobody can copy either.
@@ -40,7 +47,7 @@ Nor is it a whole cure: with `SEED=299663538` it gave 72 such gaps for 497 block
 After a start or a gap, a node under a sole producer asks each witness once, even on a dense chain. While it waits for an absent witness, it keeps the blocks of up to 30 s more.
 
 **Test.** In `crates/rhizome-lab/tests/control_plane/skip_proofs.rs`: `a_node_that_returns_to_a_fast_sparse_chain_*`, `a_node_that_has_lost_its_proofs_*` and `a_node_proves_a_long_window_of_skips_again`.
-For the copies, the four `witnesses_that_*` and `a_full_table_waits_*`. In `worst_cases/pruned_skips.rs`, `empty_disks_copy_no_lie_of_a_minority`.
+For the copies, the four `witnesses_that_*` and `a_full_table_waits_*`. In `worst_cases/pruned_skips.rs`, `empty_disks_copy_no_lie_of_a_minority` and `the_slowest_witness_is_heard_*`.
 
 ## What is left
 

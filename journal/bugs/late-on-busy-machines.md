@@ -6,6 +6,9 @@
 the audit `isolated`, `by-hash` and `recovers` broke on busy machines. In one such run [a node on a slow line](n01-slow-node-delivers-nothing.md) had only two blocks in 54 s. By reading, the downlink's limit is then not found, so give such a node its `downlink_mbit`.
 A rule that goes by the measured rate gained nothing on a quiet machine, and was left out.
 
+In one overloaded `storm` a node reported 17 gaps for real blocks, after an absence of 113 to 121 blocks by the audit's count. The gaps were true: it had delivered none of them, and each had 158 to 172 newer blocks above it.
+Between two pauses it ran for 4 s and delivered only five blocks, and at the end all five of its new links timed out at once. That stall was not traced.
+
 **Cause.** A block costs each node a fixed amount of [CPU time](../cpu.md), which the envelope does not mention. The audit's cases were not traced.
 
 **Fix.** None. The cures for [a starved node](starved-node-falls-behind.md) do not help here: on a sixth of a core each, the p99 of eight simulated seeds is 1,603 to 1,887 ms, and was 1,570 to 1,823.

@@ -315,6 +315,29 @@ fn a_full_table_waits_for_witnesses_that_restart_but_not_for_ever() {
     }
 }
 
+/// Node 7 gets so many blocks meanwhile that some of its surveys have no room for the old skips.
+#[test]
+fn a_full_table_waits_for_them_while_a_fast_chain_goes_on() {
+    let mut net = Net::new(10, roster(members(10, 1), TURNS));
+    net.start_all();
+    chain(&mut net, (1..200).step_by(2), 50, &[]);
+    net.stop(7);
+    chain(&mut net, (201..400).step_by(2), 50, &[]);
+    net.run(5000);
+    [4, 5, 6, 8, 9].into_iter().for_each(|node| net.stop(node));
+    for node in 5..8 {
+        net.nodes[node].disk.skips = Bytes::new();
+        net.start(node);
+    }
+    net.run(3000);
+    chain(&mut net, (401..1000).step_by(2), 50, &[]);
+    net.run(5000);
+    assert_eq!(net.nodes[7].disk.gaps, []);
+    net.start(4);
+    assert!(net.run_until(10_000, |net| net.nodes[7].disk.floor > 400));
+    assert_eq!(net.nodes[7].disk.gaps, []);
+}
+
 #[test]
 fn a_node_proves_a_long_window_of_skips_again() {
     let mut net = Net::new(4, roster(members(4, 1), TURNS));

@@ -32,7 +32,7 @@ const PAUSE_PER_MEMBER: Duration = Duration::from_millis(10);
 const LEAST_PAUSE: Duration = Duration::from_secs(2);
 /// While no block comes, a skip that a survey has left open waits twice as long each time, up to this.
 const LONGEST_RETRY: Duration = Duration::from_secs(30);
-/// How long a survey goes on after over half have answered. Some of those may lack a block, or lie.
+/// How long a survey goes on after over half have answered, unless those took longer. Some may lack a block, or lie.
 const LINGER: Duration = Duration::from_millis(500);
 /// A survey that has had too few answers for this long makes way for one of the newer skips too.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -41,6 +41,7 @@ struct Running {
     survey: Survey,
     /// The heights of the blocks whose skips are asked about.
     blocks: Vec<Height>,
+    begun_at: Time,
     /// When over half had answered.
     answered_at: Option<Time>,
     has_news: bool,
@@ -95,12 +96,13 @@ impl SkipSurvey {
             running.review_absent(polls, table);
         }
         self.running.take_if(|running| running.is_over(now, table));
-        let is_busy = self.running.as_ref().is_some_and(|running| running.answered_at.is_none());
-        if (!is_busy || now - self.begun.0 >= PATIENCE) && self.is_due(now, table) {
+        let is_busy =
+            self.running.as_ref().is_some_and(|running| running.is_busy(now, polls, table));
+        if !is_busy && self.is_due(now, table) {
             let is_retry = table.open_skips().all(|header| table.was_surveyed(header.height()));
             self.retry_after =
                 if is_retry { LONGEST_RETRY.min(self.retry_after * 2) } else { LEAST_PAUSE };
-            self.running = Running::begin(polls.stamp(now), &self.next_skips(table));
+            self.running = Running::begin(now, polls.stamp(now), &self.next_skips(table));
             self.begun = (now, table.newest().unwrap_or(Height::ZERO));
         }
         let mut requests = self.copy.handle_upkeep(now, polls, table);
@@ -147,11 +149,11 @@ impl SkipSurvey {
 }
 
 impl Running {
-    fn begin(stamp: u64, skips: &[&SignedHeader]) -> Option<Running> {
+    fn begin(now: Time, stamp: u64, skips: &[&SignedHeader]) -> Option<Running> {
         let blocks = Vec::from_iter(skips.iter().map(|header| header.height()));
         let lowest = skips.iter().map(|header| header.fields().previous.plus(1)).min()?;
         let survey = Survey::new(stamp, lowest..=*blocks.last()?);
-        Some(Running { survey, blocks, answered_at: None, has_news: true })
+        Some(Running { survey, blocks, begun_at: now, answered_at: None, has_news: true })
     }
 
     fn review(&mut self, now: Time, polls: &Polls, closed: &Spans, table: &mut Table) {
@@ -180,7 +182,10 @@ impl Running {
         let is_proven_elsewhere = |header: &SignedHeader| {
             sheets.iter().any(|(_, sheet)| sheet.proven.contains(header.height().below()))
         };
-        if sheets.len() >= polls.members().count() || self.open(table).next().is_none() {
+        // A survey may have had no room for the lowest open skips.
+        let lowest = table.open_skips().next().map(SignedHeader::height);
+        let is_settled = lowest.is_none_or(|lowest| Some(&lowest) > self.blocks.last());
+        if sheets.len() >= polls.members().count() || is_settled {
             table.set_awaits_absent(false);
         } else if self.open(table).any(is_proven_elsewhere) {
             table.set_awaits_absent(true);
@@ -192,8 +197,19 @@ impl Running {
         table.open_skips().filter(|header| self.blocks.binary_search(&header.height()).is_ok())
     }
 
+    /// Whether newer skips must wait. On a fast chain those would otherwise cut the slower witnesses off every time.
+    fn is_busy(&self, now: Time, polls: &Polls, table: &Table) -> bool {
+        if self.answered_at.is_none() {
+            return now - self.begun_at < PATIENCE;
+        }
+        let lowest = self.open(table).next().map(SignedHeader::height);
+        lowest.as_ref() == self.blocks.first()
+            && self.survey.sheets().count() < polls.members().count()
+    }
+
     fn is_over(&self, now: Time, table: &Table) -> bool {
-        self.answered_at.is_some_and(|at| now - at >= LINGER) || self.open(table).next().is_none()
+        self.answered_at.is_some_and(|at| now - at >= (at - self.begun_at).clamp(LINGER, PATIENCE))
+            || self.open(table).next().is_none()
     }
 }
 

@@ -66,3 +66,29 @@ fn empty_disks_copy_no_lie_of_a_minority() {
 fn liars_that_are_a_majority_with_the_asker_are_believed() {
     assert_eq!(passed_in_silence(4, &[]), [11, 12, 13]);
 }
+
+/// Three witnesses withhold their proofs, so node 7 needs that of node 6. New skips are due before it has answered.
+#[test]
+fn the_slowest_witness_is_heard_while_a_fast_chain_goes_on() {
+    let mut net = Net::new(8, roster(members(8, 1), TURNS));
+    net.start_all();
+    chain(&mut net, (1..200).step_by(2), 50, &[]);
+    net.stop(7);
+    net.nodes[7].disk.skips.clear();
+    chain(&mut net, (201..400).step_by(2), 50, &[]);
+    net.run(5000);
+    corrupt(&mut net, 1..=3, |frame| {
+        if let Frame::Names(page) = frame {
+            page.proven.clear();
+        }
+    });
+    (net.nodes[6].delay_ms, net.nodes[7].delay_ms) = (100, 200);
+    net.stop(6);
+    net.start(7);
+    chain(&mut net, (401..600).step_by(2), 20, &[]);
+    net.start(6);
+    chain(&mut net, (601..1600).step_by(2), 20, &[]);
+    let disk = &net.nodes[7].disk;
+    assert!(disk.floor > 199, "the watermark still waits at {}", disk.floor);
+    assert!(!(1..=199).any(|height| disk.is_gap(height)));
+}
