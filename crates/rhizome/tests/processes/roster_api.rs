@@ -85,6 +85,16 @@ fn a_dry_run_gives_the_answer_of_the_real_call_and_changes_nothing() {
 }
 
 #[test]
+fn the_roster_comes_back_in_the_order_in_which_it_was_put() {
+    let (network, members) = started(4, 3);
+    for order in [&[2, 3, 0, 1][..], &[1, 0, 3], &[3, 2, 1, 0]] {
+        let next = roster(Schedule::Any, &members, order);
+        assert_eq!(put(&network.nodes[0], "", next.to_toml()).status, 200);
+        assert_eq!(in_force(&network.nodes[0]), next);
+    }
+}
+
+#[test]
 fn a_refused_roster_changes_nothing_and_a_dry_run_gives_the_same_reason() {
     let (mut network, members) = started(3, 3);
     network.spread([1]);
