@@ -98,8 +98,9 @@ impl<B: Backend> Transfers<B> {
     /// that a crowd of early ones cannot take the downlink from them.
     pub fn demand(&self, now: Time) -> PerSlot<usize> {
         let unfinished = self.iter().filter(|transfer| transfer.block().lacking() > 0);
-        let distance =
-            |transfer: &Transfer<B>| transfer.is_awaited(now).then(|| transfer.block().distance());
+        let distance = |transfer: &Transfer<B>| {
+            transfer.is_awaited(now).then(|| transfer.block().remoteness())
+        };
         let least = unfinished.clone().filter_map(distance).min();
         let (mut all, mut nearest) = (PerSlot::<usize>::default(), PerSlot::<usize>::default());
         for transfer in unfinished {

@@ -191,11 +191,10 @@ impl<B: LabBackend> Tactic<B> for Flap {
     }
 }
 
-/// For each producer that may come next, an advert with no load and this entry in every stripe.
+/// For both forests of each producer that may come next, an advert with no load and this entry in every stripe.
 pub(super) fn adverts<B: LabBackend>(scene: &Scene<B>, entry: Advertised) -> Vec<Frame<'static>> {
     let (roster, warm) = (&scene.config.roster, scene.config.tuning.warm_producers);
     let advert = |producer| {
-        let producer = std::array::from_fn(|i| roster.member(producer).key[i]);
         Frame::Adverts(vec![Advert {
             producer,
             load: 0,
@@ -205,5 +204,6 @@ pub(super) fn adverts<B: LabBackend>(scene: &Scene<B>, entry: Advertised) -> Vec
             stripes: [entry; STRIPES],
         }])
     };
-    roster.upcoming(scene.newest_height(), warm).into_iter().map(advert).collect()
+    let forests = |id| [0, 8].map(|at| std::array::from_fn(|i| roster.member(id).key[at + i]));
+    roster.upcoming(scene.newest_height(), warm).into_iter().flat_map(forests).map(advert).collect()
 }

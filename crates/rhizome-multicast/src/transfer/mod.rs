@@ -729,14 +729,18 @@ impl<B: Backend> Transfer<B> {
         let view = View::new(now, &self.assembly, &self.availability, around);
         let run = self.upload.poll_run(&view, link, queued, rng);
         if let Some(Run { pieces: pieces @ 1.., recoded_early, .. }) = run {
-            if let Some(seeding) = &mut self.seeding
+            // A further root's copy is no second copy, and shows that the generation has got into the mesh.
+            let is_tracked = !view.is_further_root(slot, generation);
+            if let Some(seeding) = self.seeding.as_mut().filter(|_| is_tracked)
                 && !view.peers.sent_to(generation).contains(slot)
             {
                 seeding.record_sent(now, slot, generation);
                 let (height, generation) = (view.block.id().height.0, generation as u16);
                 around.trace.record(now, trace::Event::Sent { height, generation, to: to.0 });
             }
-            self.availability.record_sent(slot, generation);
+            if is_tracked {
+                self.availability.record_sent(slot, generation);
+            }
             self.peer_set.record_exchange(to);
             out.counters.pieces_mixed_before_decode += recoded_early as u64;
             if self.assembly.producer() == around.me {

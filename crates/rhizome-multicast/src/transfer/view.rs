@@ -198,9 +198,15 @@ impl<'a, B: Backend> View<'a, B> {
         }
     }
 
-    /// Whether this node is the producer, and a neighbour the first hop of a generation's stripe.
+    /// Whether this node is the producer, and a neighbour the first hop or a further root of a generation's stripe.
     pub fn is_first_hop(&self, slot: Slot, generation: usize) -> bool {
-        self.first_hop(generation) == Some(slot)
+        self.first_hop(generation) == Some(slot) || self.is_further_root(slot, generation)
+    }
+
+    /// Whether this node is the producer, and sends a generation to a neighbour as well as to its first hop.
+    pub fn is_further_root(&self, slot: Slot, generation: usize) -> bool {
+        let own = self.forest.filter(|_| self.block.is_own());
+        own.is_some_and(|forest| forest.roots(generation).skip(1).any(|root| root == slot))
     }
 
     /// The first hop of a generation's stripe, if this node is the producer.

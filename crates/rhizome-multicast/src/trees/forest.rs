@@ -15,6 +15,7 @@ use super::first_hops::FirstHops;
 use super::link_cost::LinkCost;
 use super::parents::{Inputs, Parents, Route, Subtree};
 use super::plausibility::{Bounds, LONGEST_WAY_MS, discount_subtrees};
+use super::size::Size;
 use crate::slot::{Slot, Slots, median};
 use crate::time::{Timer, in_ms};
 use crate::uplink::Urgency;
@@ -22,7 +23,7 @@ use crate::uplink::Urgency;
 /// How many times a changed advert is sent. At 30 % loss all copies are lost once in 120 times.
 const COPIES: u8 = 4;
 /// The interval at which an unchanged advert is sent again.
-const REFRESH: Duration = Duration::from_secs(1);
+pub(super) const REFRESH: Duration = Duration::from_secs(1);
 /// How long a new forest takes to find good routes.
 const YOUNG_FOR: Duration = Duration::from_millis(1500);
 /// The tree delay (the time from the producer to the farthest nodes) that is assumed until the
@@ -60,8 +61,10 @@ struct SentAdvert {
 }
 
 pub struct Forest {
-    /// The first bytes of the producer's key.
+    /// See [`Size::tag`].
     producer: [u8; 8],
+    /// A divisor of [`STRIPES`]. Any higher stripe is the same as its remainder.
+    stripes: usize,
     role: Vantage,
     heard: Slots<Advert>,
     sent: Slots<SentAdvert>,
@@ -79,11 +82,12 @@ pub struct Forest {
 }
 
 impl Forest {
-    pub(super) fn new(now: Time, producer_key: &PublicKey, is_own: bool) -> Forest {
+    pub(super) fn new(now: Time, producer_key: &PublicKey, size: Size, is_own: bool) -> Forest {
         Forest {
-            producer: std::array::from_fn(|i| producer_key[i]),
+            producer: size.tag(producer_key),
+            stripes: size.stripes(),
             role: if is_own {
-                Vantage::Producer(FirstHops::default())
+                Vantage::Producer(FirstHops::new(size.stripes()))
             } else {
                 Vantage::Relay(Parents::default())
             },
@@ -104,12 +108,18 @@ impl Forest {
         self.route(stripe).map(|route| route.parent)
     }
 
-    /// The neighbour that the producer sends a stripe to, if this node is the producer.
+    /// The first of a stripe's [roots](Self::roots), which answers for the stripe.
     pub fn first_hop(&self, stripe: usize) -> Option<Slot> {
-        match &self.role {
-            Vantage::Producer(first_hops) => first_hops.of(stripe),
+        self.roots(stripe).next()
+    }
+
+    /// The neighbours that the producer sends a stripe to, if this node is the producer.
+    pub fn roots(&self, stripe: usize) -> impl Iterator<Item = Slot> {
+        let first_hops = match &self.role {
+            Vantage::Producer(first_hops) => Some(first_hops.of(stripe % self.stripes)),
             Vantage::Relay(_) => None,
-        }
+        };
+        first_hops.into_iter().flatten()
     }
 
     /// How long a stripe takes from the producer to here, in milliseconds.
@@ -119,7 +129,7 @@ impl Forest {
 
     /// The median of the stripes' distances, if every stripe has a route.
     pub(super) fn usual_distance(&self) -> Option<u16> {
-        median((0..STRIPES).filter_map(|stripe| self.distance(stripe)))
+        median((0..self.stripes).filter_map(|stripe| self.distance(stripe)))
             .filter(|_| !self.is_incomplete())
     }
 
@@ -130,24 +140,26 @@ impl Forest {
 
     /// What a neighbour last said about a stripe.
     pub fn advertised(&self, slot: Slot, stripe: usize) -> Advertised {
+        let stripe = stripe % self.stripes;
         self.heard.get(slot).map_or(Advertised::Nothing, |advert| advert.stripes[stripe])
     }
 
     /// In how many stripes a neighbour is this node's parent, and in how many its child.
     pub fn subscriptions(&self, slot: Slot) -> (usize, usize) {
-        let parent = (0..STRIPES).filter(|&stripe| self.parent(stripe) == Some(slot));
-        let child = (0..STRIPES).filter(|&stripe| self.advertised(slot, stripe).is_subscription());
+        let parent = (0..self.stripes).filter(|&stripe| self.parent(stripe) == Some(slot));
+        let child =
+            (0..self.stripes).filter(|&stripe| self.advertised(slot, stripe).is_subscription());
         (parent.count(), child.count())
     }
 
     /// Whether some stripe has no route to this node.
     pub(super) fn is_incomplete(&self) -> bool {
-        !self.is_own() && (0..STRIPES).any(|stripe| self.route(stripe).is_none())
+        !self.is_own() && (0..self.stripes).any(|stripe| self.route(stripe).is_none())
     }
 
     /// Whether this node is the producer or has a route for some stripe.
     pub(super) fn reaches_producer(&self) -> bool {
-        self.is_own() || (0..STRIPES).any(|stripe| self.route(stripe).is_some())
+        self.is_own() || (0..self.stripes).any(|stripe| self.route(stripe).is_some())
     }
 
     pub(super) fn is_for(&self, advert: &Advert) -> bool {
@@ -171,6 +183,7 @@ impl Forest {
     }
 
     pub(super) fn handle_advert(&mut self, slot: Slot, mut advert: Advert) {
+        advert.stripes[self.stripes..].fill(Advertised::Nothing);
         discount_subtrees(&mut advert, self.heard.len());
         if self.heard.get(slot) == Some(&advert) {
             return;
@@ -206,6 +219,7 @@ impl Forest {
         now: Time,
         links: &Slots<LinkCost>,
         producer: Option<Slot>,
+        roots: usize,
         rng: &mut impl Rng,
     ) -> usize {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
@@ -215,7 +229,7 @@ impl Forest {
         let is_young = self.is_young(now);
         let (heard, subtrees, tree_delay_ms) = (&self.heard, &self.subtrees, self.tree_delay_ms());
         match &mut self.role {
-            Vantage::Producer(first_hops) => first_hops.review(now, links, heard),
+            Vantage::Producer(first_hops) => first_hops.review(now, roots, links, heard),
             Vantage::Relay(parents) => {
                 let inputs = Inputs { links, heard, subtrees, producer, tree_delay_ms, is_young };
                 let chosen = parents.choose(now, elapsed, &inputs, rng);
@@ -272,16 +286,17 @@ impl Forest {
     fn route(&self, stripe: usize) -> Option<Route> {
         match &self.role {
             Vantage::Producer(_) => None,
-            Vantage::Relay(parents) => parents.route(stripe),
+            Vantage::Relay(parents) => parents.route(stripe % self.stripes),
         }
     }
 
     fn advertise(&self, slot: Slot, stripe: usize) -> Advertised {
         let Subtree { size, delay, .. } = self.subtrees[stripe];
         match self.route(stripe) {
+            _ if stripe >= self.stripes => Advertised::Nothing,
             Some(route) if route.parent == slot => Advertised::Subscription { delay, size },
             Some(Route { distance, hops, .. }) => Advertised::Offer { distance, hops },
-            None if self.first_hop(stripe) == Some(slot) => {
+            None if self.roots(stripe).any(|root| root == slot) => {
                 Advertised::Offer { distance: 0, hops: 0 }
             }
             None => Advertised::Nothing,
@@ -290,7 +305,7 @@ impl Forest {
 
     fn measure_subtrees(&mut self, now: Time, links: &Slots<LinkCost>) {
         (self.load, self.large_subtrees) = (0, 0);
-        for (stripe, subtree) in self.subtrees.iter_mut().enumerate() {
+        for (stripe, subtree) in self.subtrees[..self.stripes].iter_mut().enumerate() {
             (subtree.size, subtree.delay) = (1, 0);
             for (slot, advert) in self.heard.iter() {
                 // A follower's link has no cost: it is served from what is left, and counts for nothing.
@@ -314,16 +329,17 @@ impl Forest {
     /// The producer measures the tree delay by its first hops' subtrees, and relays take it from their
     /// parents. Both use the median stripe, which no one neighbour can move far.
     fn measure_tree_delay(&mut self, links: &Slots<LinkCost>) {
-        let of_stripe = |stripe| match self.first_hop(stripe) {
-            Some(child) => match self.advertised(child, stripe) {
-                Advertised::Subscription { delay, .. } => {
-                    Some(delay.saturating_add(links.get(child)?.delay))
-                }
-                _ => None,
-            },
-            None => Some(self.heard.get(self.parent(stripe)?)?.tree_delay),
+        let through = |root, stripe| match self.advertised(root, stripe) {
+            Advertised::Subscription { delay, .. } => {
+                Some(delay.saturating_add(links.get(root)?.delay))
+            }
+            _ => None,
         };
-        if let Some(delay) = median((0..STRIPES).filter_map(of_stripe))
+        let of_stripe = |stripe| match self.parent(stripe) {
+            Some(parent) => Some(self.heard.get(parent)?.tree_delay),
+            None => self.roots(stripe).filter_map(|root| through(root, stripe)).max(),
+        };
+        if let Some(delay) = median((0..self.stripes).filter_map(of_stripe))
             && (!self.is_own() || delay.abs_diff(self.tree_delay) > TREE_DELAY_STEP_MS)
         {
             self.tree_delay = delay.min(LONGEST_WAY_MS);

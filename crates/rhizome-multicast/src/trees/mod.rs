@@ -9,13 +9,14 @@
 //! Trees are only a head start: whatever they fail to bring is pulled, by
 //! [`transfer`](crate::transfer).
 //!
-//! [`Trees`] *tends* a forest for each of the next few producers. Once a producer's turn is over its
+//! [`Trees`] *tends* a forest for the large blocks of each of the next few producers, and one for the
+//! [small](Size) blocks of many more. Once a producer's turn is over its
 //! forest lies *dormant*: it still carries the block, but costs no more adverts. A producer that has
 //! no forest *borrows* one: each stripe of its block climbs from parent to parent to that forest's
 //! root, and spreads from every node on the way, as in a core-based tree (Ballardie et al.,
 //! SIGCOMM 1993).
 //!
-//! Invariant: whatever headers arrive, there are never more than [`MAX_FORESTS`], and the expected
+//! Invariant: whatever headers arrive, there are never more than [`MAX_FORESTS`] of a size, and the expected
 //! producers have theirs.
 
 mod first_hops;
@@ -23,6 +24,7 @@ mod forest;
 mod link_cost;
 mod parents;
 mod plausibility;
+mod size;
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -36,10 +38,12 @@ use rhizome_wire::header::{Header, Hub};
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Advert, MAX_ADVERTS};
 
-use self::forest::Care;
+use self::forest::{Care, REFRESH};
 pub use self::forest::{Forest, USUAL_TREE_DELAY_MS};
 use self::link_cost::{LinkCost, stripe_time};
 pub use self::plausibility::LONGEST_WAY_MS;
+use self::size::OwnLoad;
+pub use self::size::Size;
 use crate::config::Config;
 use crate::neighbours::Neighbours;
 use crate::score::Scores;
@@ -47,19 +51,21 @@ use crate::slot::{PerSlot, Slot, Slots};
 use crate::time::LIVE_FOR;
 use crate::uplink::Urgency;
 
-/// The most forests, tended or dormant.
+/// The most forests of a size, tended or dormant.
 const MAX_FORESTS: usize = 32;
 /// The most forests that are tended because of a block, and not because its producer is expected.
 const MAX_UNEXPECTED: usize = MAX_FORESTS / 4;
+/// While blocks may be small, so many of the next producers have a forest for those.
+const MAX_EXPECTED: usize = MAX_FORESTS - MAX_UNEXPECTED;
 /// A block of this many bytes is worth the adverts for its producer's forest for as long as it is
 /// live, in case more follow.
 const LARGE_BLOCK: usize = 3 << 20;
 /// A block arrives over about this many links at once. So a path with a rate limit is as good as a
 /// line of this many times its rate.
 const BUSY_LINKS: u64 = 6;
-/// How long a node goes without a route to any expected producer before it looks for other
-/// neighbours.
-const STARVED_AFTER: Duration = Duration::from_secs(2);
+
+/// The producer at a forest's root, and the blocks that the forest is for.
+pub type ForestId = (PeerId, Size);
 
 /// The outcome of a [review](Trees::review).
 #[derive(Default)]
@@ -74,8 +80,8 @@ pub struct Reviewed {
 
 pub struct Trees {
     me: PeerId,
-    /// Each producer's forest, and the time until which it is tended.
-    forests: BTreeMap<PeerId, (Forest, Time)>,
+    /// Each producer's forests, and the time until which each is tended.
+    forests: BTreeMap<ForestId, (Forest, Time)>,
     links: Slots<LinkCost>,
     /// The producers that the host has named, if it names any.
     named: Vec<PeerId>,
@@ -84,6 +90,9 @@ pub struct Trees {
     /// The producers that were expected at the last review.
     expected: Vec<PeerId>,
     reviewed_at: Time,
+    /// Until when small blocks are likely, or `None` before any block.
+    small_until: Option<Time>,
+    own_load: OwnLoad,
     /// The rate at which this node can relay.
     bits_per_s: u64,
     /// Since when no forest has had a route to its producer, although one is expected.
@@ -100,13 +109,15 @@ impl Trees {
             current_height: None,
             expected: Vec::new(),
             reviewed_at: Time::ZERO,
+            small_until: None,
+            own_load: OwnLoad::default(),
             bits_per_s: u64::MAX,
             unfed_since: None,
         }
     }
 
-    pub fn forest(&self, producer: PeerId) -> Option<&Forest> {
-        self.forests.get(&producer).map(|(forest, _)| forest)
+    pub fn forest(&self, id: ForestId) -> Option<&Forest> {
+        self.forests.get(&id).map(|(forest, _)| forest)
     }
 
     /// The forests that are being tended.
@@ -130,27 +141,28 @@ impl Trees {
         }
     }
 
-    /// Takes in an advert. Returns its producer, if some stripe of that producer's forest still has
-    /// no parent.
-    pub fn handle_advert(&mut self, slot: Slot, advert: Advert) -> Option<PeerId> {
+    /// Takes in an advert. Returns its forest, if some stripe of that still has no parent.
+    pub fn handle_advert(&mut self, slot: Slot, advert: Advert) -> Option<ForestId> {
         let mut forests = self.forests.iter_mut();
-        let (&producer, (forest, _)) = forests.find(|(_, (forest, _))| forest.is_for(&advert))?;
+        let (&id @ (producer, _), (forest, _)) =
+            forests.find(|(_, (forest, _))| forest.is_for(&advert))?;
         if let Some(link) = self.links.get_mut(slot)
             && (producer == self.me || !self.expected.contains(&self.me))
         {
             link.stripe_time = Some(advert.stripe_time);
         }
         forest.handle_advert(slot, advert);
-        forest.is_incomplete().then_some(producer)
+        forest.is_incomplete().then_some(id)
     }
 
     /// The nearest expected producer, unless this node has a forest of its own for its next block.
-    pub fn choose_hub(&self, roster: &Roster) -> Option<Hub> {
-        let own = self.forests.get(&self.me);
+    pub fn choose_hub(&self, roster: &Roster, draft: &Header) -> Option<Hub> {
+        let size = Size::of(draft);
+        let own = self.forests.get(&(self.me, size));
         if own.is_some_and(|(_, tended_until)| self.reviewed_at < *tended_until + LIVE_FOR) {
             return None;
         }
-        let climbs = |&hub: &PeerId| Some((self.forest(hub)?.usual_distance()?, hub));
+        let climbs = |&hub: &PeerId| Some((self.forest((hub, size))?.usual_distance()?, hub));
         let (climb_ms, hub) = self.expected.iter().filter_map(climbs).min()?;
         Some(Hub { key: roster.member(hub).key, climb_ms: NonZeroU16::new(climb_ms)? })
     }
@@ -166,10 +178,17 @@ impl Trees {
         (producer, root): (PeerId, PeerId),
     ) -> bool {
         self.current_height = Some(header.height);
-        let missing = (!self.forests.contains_key(&root)).then_some(root);
+        let (size, small_until) = (Size::of(header), self.small_until.get_or_insert(now));
+        if size == Size::Small {
+            *small_until = now + LIVE_FOR;
+            if producer == self.me {
+                self.own_load.record_block(now, header);
+            }
+        }
+        let missing = (!self.forests.contains_key(&(root, size))).then_some(root);
         let earned = (header.geometry.block_len() >= LARGE_BLOCK).then_some(producer);
         let mut started = false;
-        for id in missing.into_iter().chain(earned) {
+        for id in missing.into_iter().chain(earned).map(|id| (id, size)) {
             let others =
                 self.forests.iter().filter(|&(&other, &(_, until))| other != id && until > now);
             if others.count() < MAX_UNEXPECTED {
@@ -181,25 +200,26 @@ impl Trees {
 
     /// Sets the producers that the host expects next. They replace the roster's schedule.
     pub fn expect(&mut self, producers: impl Iterator<Item = PeerId>) {
-        self.named = producers.take(MAX_FORESTS / 2).collect();
+        self.named = producers.take(MAX_EXPECTED).collect();
     }
 
     /// Tends a producer's forest, or starts one in place of the stalest. Returns whether it was
     /// started.
-    fn tend(&mut self, now: Time, until: Time, config: &Config, producer: PeerId) -> bool {
-        if let Some((_, tended_until)) = self.forests.get_mut(&producer) {
+    fn tend(&mut self, now: Time, until: Time, config: &Config, id: ForestId) -> bool {
+        let (producer, size) = id;
+        if let Some((_, tended_until)) = self.forests.get_mut(&id) {
             *tended_until = until.max(*tended_until);
             return false;
         }
-        if self.forests.len() == MAX_FORESTS {
-            let stalest = self.forests.iter().map(|(&id, &(_, until))| (until, id)).min();
+        let alike = self.forests.iter().filter(|((_, other), _)| *other == size);
+        if alike.clone().count() == MAX_FORESTS {
+            let stalest = alike.map(|(&id, &(_, until))| (until, id)).min();
             self.forests.retain(|&id, _| Some(id) != stalest.map(|forest| forest.1));
         }
         if config.tuning.push {
-            let forest = Forest::new(now, &config.roster.member(producer).key, producer == self.me);
-            self.forests.insert(producer, (forest, until));
+            let key = &config.roster.member(producer).key;
+            self.forests.insert(id, (Forest::new(now, key, size, producer == self.me), until));
         }
-        debug_assert!(self.forests.len() <= MAX_FORESTS);
         config.tuning.push
     }
 
@@ -218,13 +238,18 @@ impl Trees {
     ) -> Reviewed {
         let mut review = Reviewed::default();
         let height = position.or(self.current_height).unwrap_or(newest);
-        let expected = if self.named.is_empty() {
-            config.roster.upcoming(height.0, config.tuning.warm_producers)
+        let (mut expected, large) = if self.named.is_empty() {
+            (config.roster.upcoming(height.0, MAX_EXPECTED), config.tuning.warm_producers)
         } else {
-            self.named.clone()
+            (self.named.clone(), MAX_FORESTS / 2)
         };
-        for &producer in &expected {
-            review.started |= self.tend(now, now, config, producer);
+        if self.small_until.is_some_and(|until| until <= now) {
+            expected.truncate(large);
+        }
+        for (size, count) in [(Size::Large, large), (Size::Small, MAX_EXPECTED)] {
+            for &producer in expected.iter().take(count) {
+                review.started |= self.tend(now, now, config, (producer, size));
+            }
         }
         (self.expected, self.reviewed_at) = (expected, now);
         // A producer uses its dormant forest for one lifetime of a block, which then needs another.
@@ -232,7 +257,8 @@ impl Trees {
 
         let mut adverts = PerSlot::<Vec<Advert>>::default();
         let mut urgencies = PerSlot::<Urgency>::default();
-        for (&producer, (forest, tended_until)) in &mut self.forests {
+        let roots = self.own_load.roots(now);
+        for (&(producer, _), (forest, tended_until)) in &mut self.forests {
             let care = match now.cmp(tended_until) {
                 Ordering::Greater => Care::Dormant,
                 Ordering::Equal if self.expected.first() != Some(&producer) => Care::Waiting,
@@ -246,7 +272,7 @@ impl Trees {
             {
                 forest.set_direct_delay(one_way);
             }
-            let changes = forest.review(now, &self.links, neighbours.slot_of(producer), rng);
+            let changes = forest.review(now, &self.links, neighbours.slot_of(producer), roots, rng);
             if changes > 0 {
                 tracing::debug!(producer = producer.0, stripes = changes, "changed parents");
             }
@@ -283,11 +309,11 @@ impl Trees {
         counts.fold((0, 0), |sum, count| (sum.0 + count.0, sum.1 + count.1))
     }
 
-    /// Whether no neighbour has led to any expected producer for a while.
+    /// Whether no neighbour has led to any expected producer through two refreshes of the adverts.
     pub fn poll_starved(&mut self, now: Time) -> bool {
         let is_fed = self.expected.is_empty() || self.forests().any(Forest::reaches_producer);
         self.unfed_since = if is_fed { None } else { self.unfed_since.or(Some(now)) };
-        self.unfed_since.is_some_and(|since| now - since >= STARVED_AFTER)
+        self.unfed_since.is_some_and(|since| now - since >= REFRESH * 2)
     }
 }
 
@@ -393,6 +419,34 @@ mod tests {
     }
 
     #[test]
+    fn a_small_blocks_stripe_has_three_roots_from_near_to_far() {
+        let mut node = Node::new(PRODUCER, &[2, 4, 6, 8, 90, 92, 94, 96, 200, 202, 204, 206]);
+        (0..12).for_each(|slot| node.hear(slot, Advertised::Nothing));
+        node.review();
+        let forest = node.around.trees.forest((PRODUCER, Size::Small)).unwrap();
+        for stripe in 0..STRIPES {
+            assert!(forest.roots(stripe).map(|slot| slot / 4).eq([0, 1, 2]));
+        }
+    }
+
+    #[test]
+    fn many_producers_have_a_small_forest_unless_the_blocks_are_large() {
+        let mut node = Node::new(ME, &[20]);
+        node.config = crate::fixtures::config_among(ME, 40);
+        node.around.trees.expect((0..40).map(PeerId));
+        let mut tended_after = |len: Option<usize>| {
+            if let Some(block) = len.map(|len| header(1, len)) {
+                let trees = &mut node.around.trees;
+                trees.follow_block(node.now, &node.config, block.fields(), (PRODUCER, PRODUCER));
+            }
+            node.review();
+            node.around.trees.forests().count()
+        };
+        let counts = [None, Some(1 << 20), Some(1000)].map(&mut tended_after);
+        assert_eq!(counts, [16 + 24, 16 + 16, 16 + 24]);
+    }
+
+    #[test]
     fn the_producer_offers_each_stripe_to_one_neighbour() {
         let mut node = Node::new(PRODUCER, &[10, 20, 30, 40, 50, 60, 70, 80]);
         (0..8).for_each(|slot| node.hear(slot, Advertised::Nothing));
@@ -412,7 +466,7 @@ mod tests {
         trees.refresh_links(neighbours, scores, 9.0);
         (0..12).for_each(|slot| node.hear(slot, Advertised::Nothing));
         node.review();
-        let forest = node.around.trees.forest(PRODUCER).unwrap();
+        let forest = node.around.trees.forest((PRODUCER, Size::Large)).unwrap();
         let stripes = |slot| (0..STRIPES).filter(|&it| forest.first_hop(it) == Some(slot)).count();
         assert_eq!([0, 1, 2, 3].map(stripes), [1; 4]);
     }
@@ -421,7 +475,7 @@ mod tests {
     fn a_first_hop_that_did_not_take_up_its_stripes_is_tried_again_later() {
         let mut node = Node::new(PRODUCER, &[20; 12]);
         let stripes_of_first = |node: &Node| {
-            let forest = node.around.trees.forest(PRODUCER).unwrap();
+            let forest = node.around.trees.forest((PRODUCER, Size::Large)).unwrap();
             (0..STRIPES).filter(|&it| forest.first_hop(it) == Some(0)).count()
         };
         let mut history = Vec::new();
@@ -429,7 +483,7 @@ mod tests {
             node.hear(0, Advertised::Nothing);
             for slot in 1..12 {
                 let (mut advert, trees) = (advert(offer(30)), &mut node.around.trees);
-                let forest = trees.forest(PRODUCER).unwrap();
+                let forest = trees.forest((PRODUCER, Size::Large)).unwrap();
                 for stripe in (0..STRIPES).filter(|&it| forest.first_hop(it) == Some(slot)) {
                     advert.stripes[stripe] = Advertised::Subscription { delay: 0, size: 1 };
                 }
@@ -466,7 +520,7 @@ mod tests {
             adverts.filter(|it| it.producer == advert(Advertised::Nothing).producer).count()
         };
         assert_eq!(told(&mut node), 0);
-        assert_eq!(node.around.trees.forest(PRODUCER).unwrap().parent(0), Some(0));
+        assert_eq!(node.around.trees.forest((PRODUCER, Size::Large)).unwrap().parent(0), Some(0));
         node.hear(1, Advertised::Nothing);
         assert!((1..=2).contains(&told(&mut node)));
     }
@@ -474,7 +528,9 @@ mod tests {
     #[test]
     fn a_producer_borrows_a_forest_that_reaches_it_until_it_has_its_own() {
         let mut node = Node::new(ME, &[20]);
-        let hub = |node: &Node| node.around.trees.choose_hub(&node.config.roster);
+        let hub = |node: &Node| {
+            node.around.trees.choose_hub(&node.config.roster, header(1, 1 << 20).fields())
+        };
         assert_eq!(hub(&node), None);
         node.hear(0, offer(100));
         node.review();
@@ -494,14 +550,17 @@ mod tests {
         for id in (1..15).map(PeerId) {
             trees.follow_block(node.now, &node.config, block.fields(), (id, id));
         }
-        assert_eq!(trees.forests.len(), 1 + MAX_UNEXPECTED);
-        for id in 100..100 + MAX_FORESTS - trees.forests.len() {
-            let dormant = (Forest::new(node.now, &identity(ME).key(), false), at(id as u64));
-            trees.forests.insert(PeerId(id as u32), dormant);
+        let large = trees.forests.keys().filter(|(_, size)| *size == Size::Large).count();
+        assert_eq!(large, 1 + MAX_UNEXPECTED);
+        for id in 100..100 + MAX_FORESTS - large {
+            let dormant =
+                (Forest::new(node.now, &identity(ME).key(), Size::Large, false), at(id as u64));
+            trees.forests.insert((PeerId(id as u32), Size::Large), dormant);
         }
         trees.expect([PeerId(15)].into_iter());
         node.review();
-        let kept = [15, 100, 101, 0].map(|id| node.around.trees.forest(PeerId(id)).is_some());
+        let kept = [15, 100, 101, 0]
+            .map(|id| node.around.trees.forest((PeerId(id), Size::Large)).is_some());
         assert_eq!(kept, [true, false, true, true]);
     }
 }

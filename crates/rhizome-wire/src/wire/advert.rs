@@ -37,7 +37,7 @@ pub enum Advertised {
 /// A node's routing state for one producer, as told to one neighbour.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Advert {
-    /// The first bytes of the producer's key.
+    /// Names the forest: bytes 0 to 7 of the producer's key for large blocks, or 8 to 15 for small ones.
     pub producer: [u8; 8],
     /// How many subscriptions the sender serves.
     pub load: u8,
@@ -70,7 +70,8 @@ impl Advert {
             tree_delay: rest.try_get_u16()?,
             stripes: [Advertised::Nothing; STRIPES],
         };
-        for entry in &mut advert.stripes {
+        let entries = usize::from(rest.try_get_u8()?);
+        for entry in advert.stripes.get_mut(..entries).ok_or(Malformed)? {
             *entry = match (rest.try_get_u16()?, rest.try_get_u8()?) {
                 (NOTHING, _) => Advertised::Nothing,
                 (time, size) if time & SUBSCRIPTION != 0 => {
@@ -79,7 +80,15 @@ impl Advert {
                 (distance, hops) => Advertised::Offer { distance, hops },
             };
         }
-        Ok(advert)
+        if entries == advert.entries() { Ok(advert) } else { Err(Malformed) }
+    }
+
+    /// How many entries are written. The others are [`Advertised::Nothing`].
+    fn entries(&self) -> usize {
+        let is_written = |entry: &Advertised| {
+            !matches!(entry, Advertised::Nothing | Advertised::Offer { distance: NOTHING.., .. })
+        };
+        self.stripes.iter().rposition(is_written).map_or(0, |last| last + 1)
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
@@ -88,7 +97,8 @@ impl Advert {
         out.put_u8(self.large_subtrees);
         out.put_u32(self.stripe_time);
         out.put_u16(self.tree_delay);
-        for entry in self.stripes {
+        out.put_u8(self.entries() as u8);
+        for &entry in &self.stripes[..self.entries()] {
             let (time, count) = match entry {
                 Advertised::Nothing => (NOTHING, 0),
                 Advertised::Offer { distance, hops } => (distance.min(NOTHING), hops),

@@ -26,18 +26,14 @@ pub use self::generation::{Arrival, Generation};
 use crate::backend::{Backend, Shape, Undecodable};
 use crate::event::Block;
 use crate::job::{BlockId, Challenge, CheckedGroups, Opened, Restore, Restored, Task, Ticket};
-use crate::time::LIVE_FOR;
+use crate::time::{LIVE_FOR, ms};
+use crate::trees::{ForestId, Size, USUAL_TREE_DELAY_MS};
 
-/// The [setback](Assembly::setback) of a block that is one height from the position. It is small,
-/// because a leader knows of its turn before the others do, so its block often seems one height
-/// early. Such a block should still go before a competing one of twice its size.
-const SETBACK_OF_FIRST_HEIGHT: Duration = Duration::from_millis(200);
-/// The setback for each further height. It is long, so that such blocks also stay behind nearer
-/// ones that are published seconds after them.
-const SETBACK_PER_HEIGHT: Duration = Duration::from_secs(2);
-/// The setback for each MiB of a block: the time that a MiB takes on the slowest promised line, 200
+/// The [setback](Assembly::setback) for each MiB of a block: the time that a MiB takes on the slowest promised line, 200
 /// Mbit/s at 30 % loss.
 const SETBACK_PER_MIB: Duration = Duration::from_millis(60);
+/// Blocks within so many bytes of the position count as being at it.
+const CONCURRENT_BYTES: usize = 2 << 20;
 /// How often a generation may decode to malformed bytes before the attempt at a block is given up.
 const MAX_FAULTS: usize = 16;
 
@@ -92,6 +88,7 @@ pub struct Assembly<B: Backend> {
     is_reborn: bool,
     /// How many heights the block was from the position when this attempt began.
     distance: u64,
+    size: Size,
     /// This node makes the generations from the block's bytes, and receives none.
     is_own: bool,
     stage: Stage,
@@ -116,6 +113,7 @@ impl<B: Backend> Assembly<B> {
         let geometry = header.fields().geometry;
         let count = geometry.generations();
         Assembly {
+            size: Size::of(header.fields()),
             id,
             header,
             groups: CheckedGroups::default(),
@@ -165,8 +163,9 @@ impl<B: Backend> Assembly<B> {
         }
     }
 
-    pub fn root(&self) -> PeerId {
-        self.root
+    /// The forest that the block goes down.
+    pub fn root(&self) -> ForestId {
+        (self.root, self.size)
     }
 
     pub fn set_root(&mut self, root: PeerId) {
@@ -189,15 +188,25 @@ impl<B: Backend> Assembly<B> {
         self.distance
     }
 
+    /// The distance, in units of [`CONCURRENT_BYTES`] if blocks of this size are smaller. So small blocks that are
+    /// proposed together are equally pressing, and all that pass for pressing add up to little.
+    pub fn remoteness(&self) -> u64 {
+        let len = self.header.block_len().min(CONCURRENT_BYTES);
+        self.distance.saturating_mul(len as u64) / CONCURRENT_BYTES as u64
+    }
+
     /// Live blocks are served in order of publication time plus this delay. It grows with the
     /// distance from the consensus position, so that the block that the consensus waits for comes
     /// first. It also grows with size, so that a large block that was published just too late holds
     /// up the next block only for about as long as that next block takes to send.
+    ///
+    /// The first height costs only a tree delay, because a leader knows of its turn before the others do.
+    /// Each further one costs half a block's life, so that the block stays behind nearer ones that come later.
     pub fn setback(&self) -> Duration {
         let by_size = SETBACK_PER_MIB * (self.header.block_len() >> 20) as u32;
-        match self.distance.min(u16::MAX.into()) as u32 {
+        match self.remoteness().min(u16::MAX.into()) as u32 {
             0 => by_size,
-            heights => by_size + SETBACK_OF_FIRST_HEIGHT + SETBACK_PER_HEIGHT * (heights - 1),
+            heights => by_size + ms(USUAL_TREE_DELAY_MS.into()) + LIVE_FOR / 2 * (heights - 1),
         }
     }
 

@@ -33,6 +33,7 @@ use crate::job::BlockId;
 use crate::neighbours::Neighbour;
 use crate::slot::{PerSlot, Slot};
 use crate::time::in_ms;
+use crate::trees::{LONGEST_WAY_MS, Size};
 use crate::uplink::{Outgoing, Priority, Queued, Uplink};
 
 /// A relay spends one piece to save one node this many milliseconds. This sets how many bytes go on
@@ -60,9 +61,6 @@ const MAX_MANIFESTS_AHEAD: u8 = 3;
 /// How many copies of a manifest go to one peer before the pieces of all peers. Any more wait their
 /// turn, or a peer that never admits to a manifest could take the whole uplink.
 const MAX_MANIFESTS_FIRST: u8 = 4;
-/// How far a second copy of a generation is put behind other background traffic. In that time its peer
-/// hears who has the first copy, and moves its request there.
-const SECOND_COPY_AFTER: Duration = Duration::from_secs(1);
 /// After this long without progress, peers exchange what they have of incomplete generations.
 pub(super) const STANDSTILL: Duration = Duration::from_millis(500);
 /// How many unrequested bursts one peer gets of a generation that nobody has in full.
@@ -340,12 +338,21 @@ impl Upload {
         let is_pressing = view.is_live() && neighbour.is_source() && !is_demoted;
         let Some(born) = view.block.born().filter(|_| is_pressing) else {
             let may_wait = !view.is_live() && self.is_second_copy(view, generation, slot);
-            let wait = if may_wait { SECOND_COPY_AFTER } else { Duration::ZERO };
+            // Before the peer counts as stuck, it hears who has the first copy and moves its request there.
+            let wait = if may_wait { STANDSTILL * 2 } else { Duration::ZERO };
             return Priority::Background(view.now + wait);
         };
+        let reach_ms = priority::reach_ms(view, generation, slot, neighbour);
+        // What leaves the producer has the whole way ahead of it. Only a small block's order can follow the
+        // subtrees, since receivers time a large one by its pace.
         let offset_ms = match seeding {
-            Some(seeding) => seeding.offset_ms(view, generation, slot),
-            None => -priority::reach_ms(view, generation, slot, neighbour),
+            Some(_)
+                if view.block.root().1 == Size::Small && view.is_first_hop(slot, generation) =>
+            {
+                -reach_ms - f32::from(LONGEST_WAY_MS)
+            }
+            Some(seeding) => seeding.offset_ms(view, generation, slot) - f32::from(LONGEST_WAY_MS),
+            None => -reach_ms,
         };
         priority::live(born + view.block.setback(), generation, offset_ms)
     }
