@@ -27,8 +27,8 @@ const SAMPLE: usize = 64;
 const NOW_MS: f64 = 5000.0;
 /// A cause is shown if it weighs so many milliseconds, and this share of the first.
 const WORTH_SHOWING: (f64, f64) = (30.0, 0.1);
-/// For this long before a block, a lost neighbour is worth a note.
-const RECENT_MS: f64 = 60_000.0;
+/// For this long before a block, a lost neighbour is worth a note, and the charts show it.
+pub(crate) const RECENT_MS: f64 = 60_000.0;
 const MAX_CAUSES: usize = 3;
 /// How many differences are shown for the first cause, and for each of the others.
 const MAX_EVIDENCE: [usize; MAX_CAUSES] = [4, 2, 2];

@@ -8,12 +8,12 @@ use std::ops::Range;
 use rhizome_trace::Quantity;
 
 use crate::explanation::Explanation;
+use crate::explanation::RECENT_MS;
 use crate::life::Subject;
 use crate::traces::Traces;
 use crate::{DEADLINE_MS, wording};
 
-/// The charts reach this far before the publish and after the delivery.
-const BEFORE_MS: f64 = 60_000.0;
+/// The charts reach this far after the delivery.
 const AFTER_MS: f64 = 15_000.0;
 /// The style sheet has a colour for each line of a chart.
 const MAX_LINES: usize = 6;
@@ -45,7 +45,7 @@ impl<'a> Picture<'a> {
         let (began, ended) = (explanation.began_ms, explanation.began_ms + explanation.took_ms);
         let first = traces.lives.iter().map(|life| life.from).fold(began, f64::min);
         let last = traces.lives.iter().map(|life| life.to).fold(ended, f64::max);
-        let during = first.max(began - BEFORE_MS)..last.min(ended + AFTER_MS).max(began + 1.0);
+        let during = first.max(began - RECENT_MS)..last.min(ended + AFTER_MS).max(began + 1.0);
         Self { traces, explanation, during }
     }
 

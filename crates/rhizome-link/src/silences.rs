@@ -1,12 +1,9 @@
 //! Which peers have been asked something and have not answered, so that their names are looked up again.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
+use crate::link::LONGEST_RTT;
 use crate::{PeerId, Time};
-
-/// Longer than any round trip.
-const PATIENCE: Duration = Duration::from_secs(1);
 
 /// For each watched peer, the time of the first request since its last answer.
 ///
@@ -44,13 +41,15 @@ impl Silences {
     /// The peers that have left a request unanswered for a second. Each is given once for each silence.
     pub fn take(&mut self, now: Time) -> impl Iterator<Item = PeerId> {
         self.0.iter_mut().filter_map(move |(&peer, asked)| {
-            asked.take_if(|asked| now - *asked >= PATIENCE).map(|_| peer)
+            asked.take_if(|asked| now - *asked >= LONGEST_RTT).map(|_| peer)
         })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]

@@ -6,11 +6,10 @@
 
 use std::time::Duration;
 
+use super::handshake::TIMEOUT;
 use crate::cipher::{constant_time_eq, mac};
 use crate::wire::{Key, Ticket};
 use crate::{Budget, Time};
-
-const TICKET_LIFETIME: Duration = Duration::from_secs(2);
 
 pub(super) struct Prober {
     secret: [u8; 32],
@@ -44,7 +43,7 @@ impl Prober {
     pub fn redeem(&self, now: Time, probed: &Key, ticket: &Ticket) -> Option<Duration> {
         let sent = Time::from_nanos(ticket.sent_nanos);
         let ours = constant_time_eq(&self.ticket(sent, probed).proof, &ticket.proof);
-        (ours && now - sent <= TICKET_LIFETIME).then_some(now - sent)
+        (ours && now - sent <= TIMEOUT).then_some(now - sent)
     }
 }
 
@@ -62,6 +61,6 @@ mod tests {
         assert_eq!(prober.redeem(sent + rtt, &[3; 32], &ticket), None);
         let postdated = Ticket { sent_nanos: 6_000, ..ticket };
         assert_eq!(prober.redeem(sent + rtt, &key, &postdated), None);
-        assert_eq!(prober.redeem(sent + TICKET_LIFETIME + rtt, &key, &ticket), None);
+        assert_eq!(prober.redeem(sent + TIMEOUT + rtt, &key, &ticket), None);
     }
 }

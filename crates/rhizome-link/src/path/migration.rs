@@ -9,19 +9,16 @@
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
-use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
+use crate::link::LONGEST_RTT;
 use crate::{Addresses, Lines, Route, Time};
 
 pub(super) type Token = [u8; 8];
 
 /// For each line of this host, and the kernel's own choice.
 const MAX_CHALLENGES: usize = 2 * Addresses::MAX;
-const CHALLENGE_LIFETIME: Duration = Duration::from_secs(1);
-/// How often a link to an unlisted address tries the listed ones.
-const RETURN_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) struct Migration {
     route: Route,
@@ -84,8 +81,9 @@ impl Migration {
         if !failing && !returning {
             return Vec::new();
         }
-        self.return_at = now + RETURN_EVERY;
-        self.challenges.retain(|challenge| now - challenge.first_sent < CHALLENGE_LIFETIME);
+        // The next try comes when these challenges have lapsed.
+        self.return_at = now + LONGEST_RTT;
+        self.challenges.retain(|challenge| now - challenge.first_sent < LONGEST_RTT);
         let others = listed.iter().filter(|&address| address != current.remote);
         let remotes = others.chain(failing.then_some(current.remote));
         let candidates = remotes.flat_map(|remote| lines.routes(remote)).chain(source);
@@ -97,7 +95,7 @@ impl Migration {
     /// Moves to the route by which this token was sent, and returns the challenge.
     pub fn handle_answer(&mut self, now: Time, token: &[u8]) -> Option<Challenge> {
         let challenge = *self.challenges.iter().find(|challenge| challenge.token == token)?;
-        if now - challenge.first_sent >= CHALLENGE_LIFETIME {
+        if now - challenge.first_sent >= LONGEST_RTT {
             return None;
         }
         if challenge.route.remote != self.route.remote && challenge.route.local.is_none() {
@@ -123,6 +121,8 @@ impl Migration {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use std::net::SocketAddr;
 
     use rand::SeedableRng;

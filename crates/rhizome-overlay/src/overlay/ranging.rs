@@ -12,11 +12,11 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rhizome_link::{PeerId, Time};
 
+use super::survey::RETRY_AT;
+
 /// The time between one node's probes is this times the number of members, which makes 2,500 a
 /// second in all.
 const INTERVAL_PER_MEMBER: Duration = Duration::from_micros(400);
-/// The shortest time between probes, which applies in small networks.
-const MIN_INTERVAL: Duration = Duration::from_millis(200);
 /// After this many echoes the estimate is settled.
 const SETTLED_AFTER: u8 = 3;
 /// Once the estimate is settled, probes are this many times rarer.
@@ -52,7 +52,7 @@ impl Ranging {
         members: usize,
         rng: &mut StdRng,
     ) -> bool {
-        let interval = (INTERVAL_PER_MEMBER * members as u32).max(MIN_INTERVAL);
+        let interval = (INTERVAL_PER_MEMBER * members as u32).max(RETRY_AT);
         if self.get_mut(producer).is_none() {
             if self.ranges.len() == MAX_PRODUCERS {
                 self.ranges.remove(0);
