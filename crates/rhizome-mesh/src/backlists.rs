@@ -14,11 +14,11 @@ use rand::{Rng, RngExt};
 use rhizome_link::Time;
 use rhizome_multicast::neighbours::Neighbours;
 use rhizome_multicast::slot::{Slot, Slots};
+use rhizome_multicast::time::REPEAT_EVERY;
 use rhizome_multicast::uplink::Uplink;
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Backlist, Frame, Inventory, MAX_ASKED, find};
 
-const PAGE_EVERY: Duration = Duration::from_millis(100);
 /// The pause after the last page.
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
 /// The most heights that are remembered of one neighbour. It is more than the largest window has.
@@ -123,7 +123,7 @@ impl Backlists {
         let page = Backlist::fitting(self.next, heights_from(self.next));
         (self.next, self.send_at) = match *page.range.end() {
             Height::MAX => (Height::ZERO, now + BETWEEN_ROUNDS),
-            last => (last.plus(1), now + PAGE_EVERY),
+            last => (last.plus(1), now + REPEAT_EVERY),
         };
         let frame = Frame::Backlist(page);
         neighbours.iter().for_each(|(_, neighbour)| uplink.queue_control(neighbour.id, &frame));

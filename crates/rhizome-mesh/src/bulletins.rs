@@ -17,6 +17,7 @@ use rhizome_multicast::backend::Backend;
 use rhizome_multicast::config::Config;
 use rhizome_multicast::neighbours::Neighbours;
 use rhizome_multicast::slot::{Sender, Slot, Slots};
+use rhizome_multicast::time::{REPEAT_EVERY, SAVE_EVERY};
 use rhizome_multicast::uplink::Uplink;
 use rhizome_overlay::{Committee, Positions, PublicKey, Roster};
 use rhizome_wire::names::Height;
@@ -26,8 +27,7 @@ use rhizome_wire::wire::{Bulletin, BulletinRequest, Frame};
 use crate::search::Forged;
 use crate::table::Position;
 
-const ASK_EVERY: Duration = Duration::from_millis(100);
-/// A keeper signs at most once in this time for each keeper that there is, or in [`ASK_EVERY`] if
+/// A keeper signs at most once in this time for each keeper that there is, or in [`REPEAT_EVERY`] if
 /// that is longer. So all keepers together sign at most 100 bulletins a second.
 const SIGNING_SHARE: Duration = Duration::from_millis(10);
 /// A keeper waits this many times as long while its last bulletin is within a quarter of the horizon.
@@ -36,8 +36,6 @@ const LEISURE: u32 = 4;
 const FRAME_BYTES: usize = 1100;
 /// The most frames in one answer.
 const ANSWER_FRAMES: usize = 4;
-/// How often the host is given the bulletins to keep, if they have changed.
-const SAVE_EVERY: Duration = Duration::from_secs(1);
 
 /// What a neighbour can make this node do.
 struct Rations {
@@ -214,7 +212,7 @@ impl Bulletins {
         let highest = position.named().highest().filter(|_| roster.keepers().contains(&me))?;
         let last = self.newest.get(&me).map_or(&[][..], Bulletin::spans);
         let is_near = |span: &Span| highest < span.end().plus(roster.reach() / 4);
-        let pause = ASK_EVERY.max(SIGNING_SHARE * roster.keepers().keys().len() as u32);
+        let pause = REPEAT_EVERY.max(SIGNING_SHARE * roster.keepers().keys().len() as u32);
         let pause = if last.first().is_some_and(is_near) { pause * LEISURE } else { pause };
         if self.signed_at.is_some_and(|at| now - at < pause) {
             return None;
@@ -237,7 +235,8 @@ impl Bulletins {
         let numbers = keepers.keys().iter().map(|keeper| self.number(keeper));
         let request = BulletinRequest::fitting(keepers.digest(), numbers, FRAME_BYTES);
         uplink.queue_control(neighbour.id, &Frame::BulletinRequest(request));
-        (self.ask_at, self.requests_sent) = (now + ASK_EVERY, self.requests_sent.wrapping_add(1));
+        (self.ask_at, self.requests_sent) =
+            (now + REPEAT_EVERY, self.requests_sent.wrapping_add(1));
     }
 
     fn keep(&mut self, bulletin: Bulletin) {

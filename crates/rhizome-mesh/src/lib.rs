@@ -63,6 +63,7 @@ pub use rhizome_multicast::job::{Done, Job, Work};
 pub use rhizome_multicast::report::{
     Counters, EpochStatus, NotReady, PeerStatus, PublishError, Status,
 };
+pub use rhizome_multicast::time;
 pub use rhizome_multicast::uplink::{Outgoing, Transmit};
 pub use rhizome_overlay::{
     AddressError, ChangeKind, Edit, Genesis, Identity, KeyFileError, Member, MemberAddress,

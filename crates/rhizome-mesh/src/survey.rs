@@ -15,13 +15,13 @@ use std::time::Duration;
 
 use rhizome_link::{Budget, PeerId, Time};
 use rhizome_multicast::neighbours::QUESTIONS;
+use rhizome_multicast::time::LEAST_PAUSE;
 use rhizome_wire::names::Height;
 use rhizome_wire::spans::{Span, Spans};
 use rhizome_wire::wire::{Name, Names, NamesRequest, Post};
 
 /// After a round of requests the next waits this long for each that was sent, and at least [`LEAST_PAUSE`].
 const PAUSE_PER_REQUEST: Duration = Duration::from_millis(6);
-const LEAST_PAUSE: Duration = Duration::from_millis(45);
 /// The most pages of a sheet, which hold some 24,000 names. The sheet's floor stands for whatever is left.
 const MAX_PAGES: usize = 1024;
 /// The most pages that one member owes at a time. A roll call must still fit its ration.

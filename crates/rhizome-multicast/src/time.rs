@@ -1,4 +1,4 @@
-//! Timers, and conversions for the formulas that work in milliseconds.
+//! The times that several components go by, timers, and conversions for the formulas that work in milliseconds.
 
 use std::time::Duration;
 
@@ -7,6 +7,27 @@ use rhizome_link::Time;
 /// For this long after it was published a block is *live*: it is pushed down the trees, and has the
 /// uplink before any older block.
 pub const LIVE_FOR: Duration = Duration::from_secs(4);
+
+/// A block is due everywhere this long after it was published. Until then others give way to it, and wait for it.
+pub const ON_TIME: Duration = Duration::from_millis(1500);
+
+/// Word of this age, from a member or a neighbour, no longer says how far the mesh has got.
+pub const STALE_AFTER: Duration = Duration::from_secs(5);
+/// A node that has not run for this long was frozen, and what it heard before no longer counts.
+pub const FROZEN_AFTER: Duration = Duration::from_secs(1);
+/// How long a node that could act on the answers it has waits for further members, who may know more.
+pub const LISTEN_FOR: Duration = Duration::from_secs(1);
+
+/// Small frames to a neighbour are repeated at this interval, against loss.
+pub const REPEAT_EVERY: Duration = Duration::from_millis(100);
+/// A member that has given no vote is asked again after this time.
+pub const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// The least time between two rounds of requests for a member's pages.
+pub const LEAST_PAUSE: Duration = Duration::from_millis(45);
+/// The wait after a first failure to get or keep a block. Each further failure doubles the wait.
+pub const FIRST_BACKOFF: Duration = Duration::from_millis(250);
+/// How often the disk is given what has changed, or what it has refused.
+pub const SAVE_EVERY: Duration = Duration::from_secs(1);
 
 /// Timers are this late on a host with cores to spare.
 pub(crate) const TIMER_SLACK: Duration = Duration::from_millis(2);

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
+use rhizome_multicast::time::LISTEN_FOR;
 use rhizome_overlay::{PublicKey, Roster, Votes, WitnessSet};
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::{self, Spans};
@@ -22,9 +23,6 @@ use super::epoch::Epoch;
 use crate::polls::Holdings;
 use crate::survey::{Sheet, Survey};
 
-/// How long a witness that could take office only by closing heights waits for further members, whose names may
-/// keep those open.
-const LISTEN_FOR: Duration = Duration::from_secs(1);
 /// A sheet that has not sufficed for this long is asked for again, since its blocks may be gone.
 const RENEW_AFTER: Duration = Duration::from_secs(10);
 /// A member that has closed a height may have only a name there, whose block is gone. A witness seeks such a block for

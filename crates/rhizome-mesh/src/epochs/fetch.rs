@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use rhizome_link::Time;
+use rhizome_multicast::time::LEAST_PAUSE;
 use rhizome_overlay::PublicKey;
 use rhizome_wire::wire::{Digest, EPOCH_PAGE};
 
 use super::epoch::{self, Epoch};
 
-const ASK_EVERY: Duration = Duration::from_millis(45);
 /// A member that has sent no page for this long is given up for the next.
 const PATIENCE: Duration = Duration::from_secs(1);
 
@@ -38,7 +38,7 @@ impl Fetch {
             self.source = holders.get(self.turn % holders.len().max(1)).copied();
             (self.bytes, self.progress_at) = (Vec::new(), now);
         }
-        self.send_at = now + ASK_EVERY;
+        self.send_at = now + LEAST_PAUSE;
         Some((self.source?, (self.bytes.len() / EPOCH_PAGE) as u8))
     }
 

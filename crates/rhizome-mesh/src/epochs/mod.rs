@@ -25,6 +25,7 @@ use rhizome_link::{PeerId, Time};
 use rhizome_multicast::config::Config;
 use rhizome_multicast::event::{Origin, Recovered};
 use rhizome_multicast::report::EpochStatus;
+use rhizome_multicast::time::{LISTEN_FOR, SAVE_EVERY};
 use rhizome_overlay::{Genesis, PublicKey, Roster, Standing, WitnessSet};
 use rhizome_wire::names::{BlockHash, Height};
 use rhizome_wire::spans::{self, Spans};
@@ -49,12 +50,9 @@ const MAX_CLOSED_SPANS: usize = 64;
 const SERVE_FOR: Duration = Duration::from_secs(3);
 /// For this long after a sign that the witnesses may have changed, the node calls the roll.
 const CALL_FOR: Duration = Duration::from_secs(2);
-/// A node that could found an epoch waits this long for members that know of another.
-const LISTEN_FOR: Duration = Duration::from_secs(1);
 /// No ordinary handover leaves most of the old witnesses in office for this long after a node has moved on.
 const ABANDONED_AFTER: Duration = Duration::from_secs(1);
 const ONLOOKERS: usize = 8;
-const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// A set of witnesses with its digest.
 #[derive(Clone, Default)]
@@ -310,7 +308,7 @@ impl Epochs {
     pub fn handle_saved(&mut self, now: Time, saved: bool) {
         let Some(Unsaved { record, .. }) = self.unsaved.take_if(|_| saved) else {
             if let Some(unsaved) = &mut self.unsaved {
-                unsaved.due_at = Some(now + SAVE_AGAIN_AFTER);
+                unsaved.due_at = Some(now + SAVE_EVERY);
             }
             return;
         };

@@ -1,5 +1,7 @@
 //! The gate and the window of listed heights, among producers of which some sign all their future turns.
 
+use std::time::Duration;
+
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZeroU64;

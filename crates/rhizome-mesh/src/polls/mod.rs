@@ -22,6 +22,7 @@ use rhizome_link::{PeerId, Time};
 use rhizome_multicast::config::Config;
 use rhizome_multicast::neighbourhood::Neighbourhood;
 use rhizome_multicast::report::NotReady;
+use rhizome_multicast::time::FROZEN_AFTER;
 use rhizome_overlay::{PublicKey, Votes};
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Digest, Poll, PollAnswer, Post};
@@ -47,8 +48,6 @@ const READ_WITNESSES_EVERY: Duration = Duration::from_secs(30);
 const WITNESSES_STALE_AFTER: Duration = Duration::from_secs(40);
 /// For its denials such a node begins no two reads within this time.
 const DENY_EVERY: Duration = Duration::from_millis(1500);
-/// A node that has not run for this long was frozen, and what it heard before no longer counts.
-const FROZEN_AFTER: Duration = Duration::from_secs(1);
 /// Through how many nodes that poll their pins one poll may set off others. Pins may form a circle.
 const MAX_HOPS: u8 = 8;
 const OWN_TURN: (u8, Option<PeerId>) = (MAX_HOPS, None);

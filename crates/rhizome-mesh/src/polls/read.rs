@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::report::NotReady;
+use rhizome_multicast::time::ASK_AGAIN_AFTER;
+pub(super) use rhizome_multicast::time::STALE_AFTER;
 use rhizome_overlay::{PublicKey, Votes};
 use rhizome_wire::names::Height;
 use rhizome_wire::spans::{self, Spans};
@@ -16,10 +18,6 @@ use super::holdings::Holdings;
 use super::panel::{Kind, Panel};
 use crate::survey::pause_after;
 
-/// An answer of this age is of no use for being ready.
-pub(super) const STALE_AFTER: Duration = Duration::from_secs(5);
-/// A member whose answer was no vote is asked this often whether it has a say by now.
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A poll has room for this many bytes more than the member's last answer needed.
 const SPARE_ROOM: usize = 16;
 

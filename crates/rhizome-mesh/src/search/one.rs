@@ -7,6 +7,7 @@ use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::neighbours::Neighbours;
 use rhizome_multicast::slot::{Slot, SlotSet, Slots};
+use rhizome_multicast::time::REPEAT_EVERY;
 use rhizome_multicast::transfer::Assembly;
 use rhizome_multicast::uplink::Uplink;
 use rhizome_wire::header::SignedHeader;
@@ -15,8 +16,6 @@ use rhizome_wire::wire::{Flood, Frame, Query, Tag};
 
 use super::wait::Wait;
 
-/// Queries and offers are repeated at this interval, against loss.
-const REPEAT_EVERY: Duration = Duration::from_millis(100);
 /// How many times a node forwards another's query, and how many times it sends an offer unprompted.
 const REPEATS: u8 = 3;
 /// The most hops that an offer travels. It is several times the diameter of any mesh, and stops one

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
+use rhizome_multicast::time::FIRST_BACKOFF;
 use rhizome_multicast::transfer::{Assembly, Stage, Transfer};
 use rhizome_multicast::transfers::Transfers;
 use rhizome_wire::names::{BlockName, Height};
@@ -22,8 +23,6 @@ use super::Table;
 
 /// The lowest are forgotten first. No host's window has nearly as many heights.
 const MAX_RIVALS: usize = 4096;
-/// The wait after a failed write. Each further search doubles the wait.
-const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_DOUBLINGS: u32 = 5;
 
 #[derive(Default)]

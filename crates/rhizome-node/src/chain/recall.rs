@@ -6,18 +6,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
+use rhizome_mesh::time::{ASK_AGAIN_AFTER, LISTEN_FOR};
 use rhizome_mesh::{Backend, Height, Mesh, PublicKey, SignedHeader, Time};
 use tracing::info;
 
 use super::wire::{History, Nonce, Said};
 use super::witnesses::{Witnesses, office_of};
 use crate::NotReady;
-
-const ASK_EVERY: Duration = Duration::from_millis(200);
-/// How long the node waits for the witnesses beyond a quorum. One of them may have a block that was never confirmed.
-const LISTEN_FOR: Duration = Duration::from_secs(1);
 
 pub(super) struct Recall {
     nonce: Nonce,
@@ -124,7 +120,7 @@ impl Recall {
         if now < self.poll_timeout(witnesses) {
             return;
         }
-        self.ask_at = now + ASK_EVERY;
+        self.ask_at = now + ASK_AGAIN_AFTER;
         self.conclude(now, mesh, witnesses);
         let request = Said::HistoryRequest(self.nonce, witnesses.epoch()).to_vec();
         for witness in witnesses.others().filter(|key| !self.answers.contains_key(key)) {

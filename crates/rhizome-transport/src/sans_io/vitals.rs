@@ -6,11 +6,10 @@ use std::time::Duration;
 use prometheus_client::metrics::histogram::Histogram;
 use rhizome_link::Time;
 use rhizome_mesh::Height;
+use rhizome_mesh::time::ON_TIME;
 
 /// How many live blocks the status looks back over: about a minute's.
 const RECENT_BLOCKS: usize = 32;
-/// A block that takes longer is late.
-const DEADLINE: Duration = Duration::from_millis(1500);
 /// Closest around the deadline. Nothing may take over 6 s.
 const BUCKETS_S: [f64; 14] =
     [0.01, 0.025, 0.05, 0.1, 0.2, 0.4, 0.6, 0.8, 1.0, 1.25, 1.5, 2.0, 3.0, 6.0];
@@ -63,7 +62,7 @@ impl Vitals {
         self.last_stored = Some(now);
         // A header that waited in the socket of a paused process understates its age.
         let unseen = std::mem::take(&mut self.longest_gap);
-        if age.is_none_or(|age| age + unseen > DEADLINE) {
+        if age.is_none_or(|age| age + unseen > ON_TIME) {
             self.late = Some(height);
         }
         if let Some(age) = age {
