@@ -35,7 +35,7 @@ mod wander;
 use std::ops::Range;
 use std::time::Duration;
 
-use rhizome_link::{Class, Grant, LinkStats, Time};
+use rhizome_link::{Class, FAST_INTERVAL, Grant, LinkStats, Time};
 use rhizome_trace::{Decision, Quantity};
 
 pub use self::calm::CalmLoss;
@@ -58,8 +58,6 @@ const MIN_LINK_PACKETS: u64 = 5;
 /// The node is idle once it has sent no block data or padding, and received no useful piece, for
 /// this long.
 const IDLE_AFTER: Duration = Duration::from_millis(120);
-/// How often the links' statistics are polled while an interval of our sending is still to be judged.
-const READ_EVERY: Duration = Duration::from_millis(20);
 /// A rate is written to the disk again once it has changed by one part in this many.
 const REMEMBER_PART: u32 = 16;
 
@@ -195,9 +193,10 @@ impl Congestion {
         (!is_same).then_some(rates).inspect(|&rates| self.remembered = rates)
     }
 
-    /// When [`update`](Self::update) is next needed, beyond the node's regular upkeep.
+    /// When [`update`](Self::update) is next needed, beyond the node's regular upkeep: with each report
+    /// while an interval of sending is still to be judged.
     pub fn poll_timeout(&self) -> Time {
-        if self.uplink.awaits_feedback() { self.updated_at + READ_EVERY } else { Time::MAX }
+        if self.uplink.awaits_feedback() { self.updated_at + FAST_INTERVAL } else { Time::MAX }
     }
 
     /// How much later than its route's least delays a generation may come, because the delays of

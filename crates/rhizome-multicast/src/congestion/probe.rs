@@ -13,9 +13,9 @@
 
 use std::time::Duration;
 
-use rhizome_link::{BULK_OVERHEAD, Time};
+use rhizome_link::{BULK_OVERHEAD, Time, YOUTH};
 
-use super::limit::{ALIKE, Bottleneck, Effect, FIRST_STEP, LAPSE, Limit, SEARCH_STEP};
+use super::limit::{ALIKE, Bottleneck, Effect, FIRST_STEP, HOLD, LAPSE, Limit, SEARCH_STEP};
 use super::sample::Common;
 use super::{FIRST_GUESS, IDLE_AFTER, INTERVAL};
 
@@ -29,15 +29,10 @@ const TRAIN_PACKETS: (usize, usize) = (100, 900);
 /// Such a train has about this many *runs*, which go to one neighbour each. Runs are short so that a
 /// full queue hits all links alike.
 const RUNS: usize = 200;
-/// Delays that wander hide the queue of a short train, which would then pass at any rate. So there a
-/// train lasts this long, and overflows the queue or makes one that stands out.
-const LONG_TRAIN: Duration = Duration::from_millis(200);
 /// The most trains in one search, which is enough to go from the lowest rate to the highest.
 const MAX_TRAINS: u8 = 10;
 /// So many bytes of blocks, sent or received, earn a train, which then adds under 1 % to them.
 const EARNED_BY: usize = 512 << 20;
-/// The first train waits this long after the first link came up, so that random loss is known.
-const BASELINE_TIME: Duration = Duration::from_millis(1200);
 /// No train is faster than this many bit/s, at which a block of 8 MiB leaves in about 30 ms.
 const FASTEST: f64 = 2.4e9;
 
@@ -98,7 +93,8 @@ impl Probe {
 
     pub fn link_came_up(&mut self, now: Time) {
         if self.due_at == Time::MAX {
-            self.due_at = now + BASELINE_TIME;
+            // By then the link's first reports have shown its random loss.
+            self.due_at = now + YOUTH + HOLD;
         }
     }
 
@@ -192,8 +188,10 @@ impl Probe {
         let packets = packets_in(INTERVAL).clamp(TRAIN_PACKETS.0, TRAIN_PACKETS.1);
         // A smaller step needs a longer train to build a queue or to empty a policer's bucket.
         let packets_left = if purpose == Purpose::Check { 2 * packets } else { packets };
+        // Delays that wander hide the queue of a short train, which would then pass at any rate. A train
+        // that lasts as long as congestion must overflows the queue, or makes one that stands out.
         let packets_left =
-            if wander.is_zero() { packets_left } else { packets_left.max(packets_in(LONG_TRAIN)) };
+            if wander.is_zero() { packets_left } else { packets_left.max(packets_in(HOLD)) };
         self.train = Some(Train { purpose, rate, packets_left, run: packets.div_ceil(RUNS) });
         if self.next.is_none() {
             (self.searched, self.guess_loss) = (0, 0.0);

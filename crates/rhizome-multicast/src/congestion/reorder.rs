@@ -9,19 +9,19 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 
+use super::limit::LAPSE;
+use crate::neighbours::RUN_SLACK;
+
 /// No packet is waited for longer. A neighbour that reorders on purpose delays only its own repairs.
 const MAX_WINDOW: Duration = Duration::from_millis(30);
-/// The measured reordering time is forgotten this long after a packet last needed half of it.
-const MEMORY: Duration = Duration::from_secs(5);
-/// Arrivals this close together share an entry of the history.
-const RESOLUTION: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
 pub struct Reordering {
     /// The highest packet number seen, and since when, for each rise during the last [`MAX_WINDOW`]
-    /// and one before that. Oldest first.
+    /// and one before that. Oldest first. The packets of a run share an entry.
     highest: VecDeque<(Time, u64)>,
     window: Duration,
+    /// When a packet last needed half of `window`, which is forgotten a [`LAPSE`] later.
     needed_at: Time,
 }
 
@@ -30,13 +30,13 @@ impl Reordering {
     pub fn saw_packet(&mut self, now: Time, number: u64) {
         match self.highest.back_mut() {
             Some(&mut (_, highest)) if number < highest => self.saw_late_packet(now, number),
-            Some((at, highest)) if now - *at < RESOLUTION => *highest = number,
+            Some((at, highest)) if now - *at < RUN_SLACK => *highest = number,
             _ => {
                 self.highest.push_back((now, number));
                 while self.highest.get(1).is_some_and(|&(at, _)| now - at > MAX_WINDOW) {
                     self.highest.pop_front();
                 }
-                if now - self.needed_at > MEMORY {
+                if now - self.needed_at > LAPSE {
                     self.window = Duration::ZERO;
                 }
             }

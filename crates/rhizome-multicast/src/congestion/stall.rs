@@ -8,16 +8,14 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 
-/// Timers are this late on any host.
-const USUAL: Duration = Duration::from_millis(3);
-/// A longer stall is a pause, and says nothing about the next one. On a starved host it counts as this long.
-const LONGEST: Duration = Duration::from_millis(200);
+use super::sample::SLIGHT_QUEUE;
+use crate::allowance::MAX_TURN;
+use crate::time::LONGEST_STALL;
+
 /// A packet may wait for a core at both ends and in between.
 const WAITS: f64 = 4.0;
 /// A stall is remembered over the pause between two blocks.
 const HALF_LIFE: f64 = 2.0;
-/// No turn of a thread that has a core to itself makes a timer this late.
-const SEVERE: Duration = Duration::from_millis(10);
 /// A host is starved while it has had more severe stalls than this lately. A pause is only one.
 const STARVED_ABOVE: f64 = 4.0;
 
@@ -26,16 +24,18 @@ const STARVED_ABOVE: f64 = 4.0;
 pub(super) struct Stalls {
     /// In seconds.
     longest: f64,
-    /// How many were [`SEVERE`].
+    /// How many were *severe*: longer than any turn of a thread that has a core to itself.
     severe: f64,
     at: Time,
 }
 
 impl Stalls {
     pub fn record(&mut self, now: Time, late: Duration) {
-        if late >= USUAL && (late < LONGEST || self.is_starved(now)) {
-            let (stall, fade) = ((late.min(LONGEST) - USUAL).as_secs_f64(), self.fade(now));
-            let severe = self.severe * fade + f64::from(late >= SEVERE);
+        // Samples allow for a slight delay in any case, and a pause says nothing about the next stall.
+        let stall = late.min(LONGEST_STALL).as_secs_f64() - SLIGHT_QUEUE;
+        if stall > 0.0 && (late < LONGEST_STALL || self.is_starved(now)) {
+            let fade = self.fade(now);
+            let severe = self.severe * fade + f64::from(late >= MAX_TURN);
             *self = Stalls { longest: stall.max(self.longest * fade), severe, at: now };
         }
     }
@@ -63,10 +63,10 @@ mod tests {
     #[test]
     fn only_an_unusual_stall_excuses_delay_and_not_for_long() {
         let mut stalls = Stalls::default();
-        stalls.record(at(0), USUAL);
-        stalls.record(at(0), LONGEST);
+        stalls.record(at(0), Duration::from_millis(4));
+        stalls.record(at(0), LONGEST_STALL);
         assert_eq!(stalls.excused(at(0)), 0.0);
-        stalls.record(at(0), USUAL + Duration::from_millis(10));
+        stalls.record(at(0), Duration::from_millis(14));
         assert_eq!((stalls.excused(at(0)), stalls.excused(at(2000))), (0.04, 0.02));
     }
 
@@ -74,8 +74,8 @@ mod tests {
     fn a_long_stall_is_no_pause_while_the_host_is_starved() {
         let after = |earlier| {
             let mut stalls = Stalls::default();
-            (0..earlier).for_each(|_| stalls.record(at(0), SEVERE));
-            stalls.record(at(0), LONGEST * 2);
+            (0..earlier).for_each(|_| stalls.record(at(0), MAX_TURN));
+            stalls.record(at(0), LONGEST_STALL * 2);
             (stalls.is_starved(at(0)), stalls.excused(at(0)) > 0.5, stalls.is_starved(at(2000)))
         };
         assert_eq!([after(4), after(5)], [(false, false, false), (true, true, false)]);

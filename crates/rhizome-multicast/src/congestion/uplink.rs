@@ -16,6 +16,7 @@ use super::limit::{ALIKE, Bottleneck, Effect, HOLD, LAPSE, Limit, Policy};
 use super::probe::Probe;
 use super::sample::{Common, Evidence, SLIGHT_QUEUE, Sample};
 use super::{FIRST_GUESS, Host, INTERVAL, MIN_LINK_PACKETS};
+use crate::neighbours::SILENT_AFTER;
 use crate::slot::{PerSlot, Slot, Slots};
 
 /// The node paces its own uplink, so any queue there is a mistake.
@@ -30,8 +31,6 @@ pub(super) const POLICY: Policy = Policy {
     least_survival: 0.3,
 };
 
-/// An interval is judged by the links that have answered within this time.
-const ANSWER_WITHIN: Duration = Duration::from_millis(800);
 /// The most intervals that await their feedback.
 const MAX_INTERVALS: usize = 64;
 
@@ -321,7 +320,8 @@ impl UplinkControl {
         }
     }
 
-    /// Takes the oldest interval and what each link says of it, once four links in five have answered.
+    /// Takes the oldest interval and what each link says of it, once four links in five have answered or
+    /// the others count as silent.
     fn poll_answered(&mut self, now: Time, host: Host) -> Option<(Interval, Slots<Evidence>)> {
         let interval = self.intervals.front().filter(|interval| self.is_over(now, interval))?;
         let shares = self.witnesses().map(|(slot, link)| (slot, link, &interval.shares[slot]));
@@ -331,7 +331,7 @@ impl UplinkControl {
         let (count, used_count) = (answered.clone().count(), used.count());
         let is_enough = count == used_count
             || (count * 5 >= used_count * 4 && count >= Common::quorum(self.witnesses().count()));
-        if !is_enough && now - interval.end < ANSWER_WITHIN {
+        if !is_enough && now - interval.end < SILENT_AFTER {
             return None;
         }
         let links = answered.filter_map(|(slot, _, share)| {
