@@ -444,7 +444,9 @@ impl<B: Backend> Multicast<B> {
     pub fn refresh_links(&mut self, now: Time) {
         let before = self.around.congestion.uplink_rate();
         self.out.counters.rate_cuts += self.around.refresh(now, |id| self.overlay.stats(id));
-        if self.around.congestion.uplink_rate() < before / 2 {
+        // What the node's own uplink drops is not its neighbours' waste.
+        let congestion = &self.around.congestion;
+        if congestion.uplink_rate() < before / 2 || congestion.is_uplink_contested() {
             self.transfers.iter_mut().for_each(Transfer::forgive_waste);
         }
         for (peer, grant) in self.around.grants(self.transfers.demand(now)) {

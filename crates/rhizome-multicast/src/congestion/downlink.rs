@@ -18,7 +18,7 @@ use rhizome_trace::{Decision, Quantity};
 use super::baseline::Baselines;
 use super::limit::{ALIKE, Effect, FLOOR, LAPSE, Limit, Policy};
 use super::sample::{Common, Evidence, Sample};
-use super::{FIRST_GUESS, Host, INTERVAL, MIN_LINK_PACKETS};
+use super::{FIRST_GUESS, Host, IDLE_AFTER, INTERVAL, MIN_LINK_PACKETS};
 use crate::slot::{Slot, Slots, median};
 
 /// Bursts from a dozen senders collide at a downlink in the normal course of a block, and no sender
@@ -50,12 +50,10 @@ const HEADROOM: f64 = 1.5;
 const MIN_PACKETS: u64 = 40;
 /// Every neighbour gets at least this share of a full downlink, for what is requested of it next.
 const LEAST_SHARE: f64 = 0.02;
-/// The time constant of [`RecentRate`], in seconds.
-const RECENT: f64 = 0.1;
 /// The downlink is holding senders back if this share of it is being used.
 const FULL: f64 = 0.5;
 
-/// A rate of arrivals, averaged exponentially.
+/// A rate of arrivals, averaged exponentially over the time after which a node counts as idle.
 #[derive(Clone, Copy, Default)]
 struct RecentRate {
     bits: f64,
@@ -66,13 +64,13 @@ impl RecentRate {
     #[inline]
     fn add(&mut self, now: Time, bytes: usize) {
         if now != self.at {
-            (self.bits, self.at) = (self.at(now) * RECENT, now);
+            (self.bits, self.at) = (self.at(now) * IDLE_AFTER.as_secs_f64(), now);
         }
         self.bits += bytes as f64 * 8.0;
     }
 
     fn at(&self, now: Time) -> f64 {
-        self.bits * (-(now - self.at).as_secs_f64() / RECENT).exp() / RECENT
+        self.bits * (-(now - self.at).div_duration_f64(IDLE_AFTER)).exp() / IDLE_AFTER.as_secs_f64()
     }
 }
 
@@ -282,6 +280,9 @@ impl DownlinkControl {
         // Most lines are as fast down as up, and few are slower.
         self.ceiling = HEADROOM * uplink.max(FIRST_GUESS).max(self.peak).min(self.most);
         self.is_at_most = self.most < FIRST_GUESS || self.useful.at(now) > ALIKE * self.most;
+        if host.rivals.on_downlink {
+            self.meter.limit.record_rival(now);
+        }
         if now > self.peak_fades_at {
             (self.peak, self.peak_fades_at) = (ALIKE * self.peak, now + LAPSE);
         }

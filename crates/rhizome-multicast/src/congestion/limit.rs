@@ -22,6 +22,7 @@ use std::time::Duration;
 use rhizome_link::Time;
 use rhizome_trace::Decision;
 
+use super::peak::Peak;
 use super::sample::{Evidence, SLIGHT_QUEUE, Sample};
 use super::{FIRST_GUESS, INTERVAL};
 use crate::slot::median;
@@ -48,6 +49,8 @@ pub(super) const LAPSE: Duration = Duration::from_secs(3);
 const EXCUSE: Duration = Duration::from_secs(16);
 /// The lowest rate, in bit/s.
 pub(super) const FLOOR: f64 = 4e6;
+/// Beside a flow that fills the line, a node that offers the line's rate gets this share of it.
+const FAIR_SHARE: f64 = 0.5;
 /// The most congested samples that a limit remembers.
 const MAX_STRAINS: usize = 32;
 
@@ -107,6 +110,9 @@ struct Strain {
     has_queue: bool,
     /// The limit that would have passed.
     capacity: f64,
+    /// The rate at which packets left the bottleneck.
+    carried: f64,
+    is_train: bool,
 }
 
 /// A rate limit in bit/s, which never exceeds its ceiling.
@@ -131,6 +137,13 @@ pub(super) struct Limit {
     /// The survival that is excused as random loss, or 1, and until when.
     excused: (f64, Time),
     bottleneck: Bottleneck,
+    /// Until when another flow is taken to share the bottleneck.
+    rival: Option<Time>,
+    /// For how long the node has sent beside that flow since its queue last dropped much.
+    spared: Duration,
+    peak: Peak,
+    /// When the first and the last were judged of the latest samples in a row that met a queue.
+    queued: (Time, Time),
     /// The last change, until the trace takes it.
     pub decision: Option<Decision>,
 }
@@ -167,6 +180,22 @@ impl Limit {
 
     pub fn bottleneck(&self) -> Bottleneck {
         self.bottleneck
+    }
+
+    /// Takes note that another flow shares the bottleneck.
+    pub fn record_rival(&mut self, now: Time) {
+        if self.rival.replace(now + 2 * LAPSE).is_none() {
+            self.spared = Duration::ZERO;
+        }
+    }
+
+    pub fn has_rival(&self) -> bool {
+        self.rival.is_some()
+    }
+
+    /// Whether another flow keeps the bottleneck so full that it drops this node's packets.
+    pub fn is_contested(&self) -> bool {
+        self.has_rival() && self.spared < 2 * HOLD
     }
 
     pub fn is_below_ceiling(&self) -> bool {
@@ -218,6 +247,7 @@ impl Limit {
         if now > self.excused.1 {
             self.excused.0 = 1.0;
         }
+        self.rival.take_if(|until| now > *until);
         if now > self.uncut.1 {
             self.uncut.0 = 0.0;
         }
@@ -245,7 +275,18 @@ impl Limit {
         }
         self.revise_cut(sample);
         let is_dropping = self.is_dropping(&evidence);
-        let effect = match self.passed(&evidence, sample) {
+        let passed = self.passed(&evidence, sample);
+        if !sample.is_train {
+            self.peak.record(now, sample.offered * passed.unwrap_or(1.0).min(1.0));
+        }
+        let is_heavy = is_dropping && evidence.survival < ALIKE * ALIKE;
+        self.spared = if is_heavy { Duration::ZERO } else { self.spared + sample.length };
+        let stays_queued = evidence.queue_exceeds(SLIGHT_QUEUE) && now - self.queued.1 < 2 * HOLD;
+        self.queued = (if stays_queued { self.queued.0 } else { now }, now);
+        if self.is_swamped() {
+            self.rival = None;
+        }
+        let effect = match passed {
             None => self.handle_uncongested(sample),
             Some(passed) => self.handle_congested(now, sample, passed),
         };
@@ -261,6 +302,12 @@ impl Limit {
             self.decision = Some(sample.decision(before, self.rate, reason));
         }
         effect
+    }
+
+    /// Whether a queue has stood for longer than a fair share needs for a block. A line that has all but failed
+    /// can look like a shared one, because links take most of its drops for outages.
+    fn is_swamped(&self) -> bool {
+        self.queued.1 - self.queued.0 > LAPSE
     }
 
     fn is_filled(&self, sample: &Sample) -> bool {
@@ -354,8 +401,18 @@ impl Limit {
             (true, true) => Bottleneck::FullQueue,
             (true, false) => Bottleneck::Policer,
         };
-        if is_filled && is_dropping && self.is_random(&strain, evidence.error) {
+        let had_rival = self.has_rival();
+        if !self.is_swamped() && self.shows_rival(&strain, &evidence) {
+            self.record_rival(now);
+        }
+        let is_random = is_filled
+            && is_dropping
+            && !self.has_rival()
+            && self.is_random(&strain, evidence.error);
+        if is_random {
             self.excused = (strain.survival, now + EXCUSE);
+        }
+        if is_random || (self.has_rival() && !had_rival) {
             (self.rate, self.step, self.streak) = (self.uncut(), 0.0, 0);
             self.bottleneck = if strain.has_queue { bottleneck } else { Bottleneck::Queue };
             return Effect::Undone;
@@ -379,6 +436,13 @@ impl Limit {
         let has_overshot = is_near && sample.limit > (1.0 + DROPS) * self.rate;
         if is_filled && (strain.has_queue || !is_dropping || has_overshot) {
             (self.confirmed_at, self.lapses_at) = (now, now + LAPSE);
+        }
+        // A full queue is shared in proportion to what is offered to it.
+        let is_short =
+            is_filled && strain.load * strain.survival < (FAIR_SHARE * self.rate).min(FIRST_GUESS);
+        if self.is_contested() && is_dropping && is_short && strain.capacity >= self.rate {
+            self.step = 2.0 * SEARCH_STEP;
+            return Effect::Congested;
         }
         if (is_near || strain.has_queue) && (is_filled || !self.is_searching()) {
             // The step was too far, but a part of it may have got through.
@@ -437,10 +501,16 @@ impl Limit {
         // outlast a burst of loss.
         let is_flood = is_paced
             && !sample.is_train
-            && !is_certain
             && sample.offered > 2.0 * FIRST_GUESS
             && self.is_dropping(&evidence);
         let least = if is_flood { FIRST_GUESS } else { self.least_capacity(sample) };
+        let carried = sample.offered * passed;
+        // A rival takes whatever is given up, so a cut stops at the rate that gets a fair share.
+        let fair = if self.has_rival() { self.peak.rate().max(carried) / FAIR_SHARE } else { 0.0 };
+        // Drops under a light load show that the limit is far too high, and not by how much.
+        let is_far_above =
+            is_paced && !sample.is_train && !self.is_filled(sample) && self.is_dropping(&evidence);
+        let most = if is_far_above { self.peak.rate().max(FIRST_GUESS) } else { f64::MAX };
         let strain = Strain {
             at: now,
             weight: if self.policy.is_shared && is_enough {
@@ -453,7 +523,9 @@ impl Limit {
             load: sample.offered,
             survival: evidence.survival.min(1.0),
             has_queue,
-            capacity: least.max(passed * tested),
+            capacity: (passed * tested).min(most).max(least).max(fair.min(self.rate)),
+            carried,
+            is_train: sample.is_train,
         };
         self.strains.truncate(MAX_STRAINS - 1);
         self.strains.push_front(strain);
@@ -479,6 +551,13 @@ impl Limit {
             FIRST_GUESS.min(sample.limit.max(self.rate))
         } else if may_be_foreign || is_light {
             self.policy.usual.min(sample.limit)
+        } else if !self.policy.is_paced
+            && !self.is_filled(sample)
+            && !self.policy.is_shared
+            && !evidence.queue_exceeds(SLIGHT_QUEUE)
+        {
+            // The senders' own uplinks may have dropped these packets.
+            self.peak.rate().min(FIRST_GUESS).min(sample.limit)
         } else {
             FLOOR
         }
@@ -491,17 +570,36 @@ impl Limit {
             latest.load < strain.load * self.policy.undo_below[usize::from(has_queue)]
         };
         let faster = self.strains.iter().filter(is_faster).take(5);
+        // Reports spread losses evenly over their packets, so one sample of a block can be far off.
+        if !latest.is_train && faster.clone().count() < 2 {
+            return false;
+        }
         let Some((survival, load)) = median(faster.map(|strain| (strain.survival, strain.load)))
         else {
             return false;
         };
-        // A bottleneck would pass a share that is larger in proportion. The latest must fall short of that
-        // by more than noise, and be closer to the earlier share.
+        // A bottleneck would pass a share that is larger in proportion, and by now nearly all. The latest must
+        // fall short of that by more than noise, and be closer to the earlier share.
         let at_bottleneck = (survival * load / latest.load).min(1.0);
         let same = survival.midpoint(at_bottleneck).min(survival / ALIKE);
         self.uncut.0 > latest.load
+            && at_bottleneck > ALIKE
             && latest.survival > self.policy.least_survival
             && latest.survival < same.min(at_bottleneck - SIGNIFICANCE * error)
+    }
+
+    /// Whether a queue has dropped much, then passed most, and now passes under a third of that. A line that
+    /// the node has to itself carries a steady rate while it has a queue.
+    fn shows_rival(&self, latest: &Strain, evidence: &Evidence) -> bool {
+        let blocks =
+            self.strains.iter().rev().filter(|strain| strain.has_queue && !strain.is_train);
+        let after_drops = blocks.skip_while(|strain| strain.survival > ALIKE * ALIKE).skip(1);
+        let mut passing = after_drops.filter(|strain| strain.survival > self.policy.least_survival);
+        let survival = latest.survival + SIGNIFICANCE * evidence.error;
+        !(latest.is_train || self.policy.is_shared)
+            && evidence.queue_exceeds(LONG_QUEUE)
+            && survival < FAIR_SHARE
+            && passing.any(|strain| strain.carried > 3.0 * latest.load * survival)
     }
 
     /// The streak's samples of the last [`HOLD`].
@@ -631,6 +729,8 @@ mod tests {
             survival: rng.random(),
             has_queue: rng.random(),
             capacity: rate(rng),
+            carried: rate(rng),
+            is_train: false,
         }));
         Limit {
             proven: rate(rng),

@@ -23,8 +23,10 @@ mod baseline;
 mod calm;
 mod downlink;
 mod limit;
+mod peak;
 mod probe;
 mod reorder;
+mod rival;
 mod sample;
 mod stall;
 #[cfg(test)]
@@ -43,6 +45,7 @@ use self::downlink::DownlinkControl;
 use self::limit::DROPS;
 pub use self::probe::PADDING_LEN;
 pub use self::reorder::Reordering;
+use self::rival::{IdleQueues, Rivals};
 use self::stall::Stalls;
 use self::uplink::UplinkControl;
 use self::wander::Wander;
@@ -70,6 +73,8 @@ pub struct LinkRates {
     pub is_held_back: bool,
     /// The most loss that redundancy on this link should cover, which leaves out a bottleneck's drops.
     pub loss_to_cover: f32,
+    /// Another flow keeps a queue on the way to the neighbour full, so packets must leave one by one.
+    pub is_contested: bool,
 }
 
 /// What the node itself is doing, which colours what its links show.
@@ -82,6 +87,7 @@ struct Host {
     excused: f64,
     /// See [`Congestion::wander`].
     wander: Duration,
+    rivals: Rivals,
 }
 
 pub struct Congestion {
@@ -89,6 +95,7 @@ pub struct Congestion {
     downlink: DownlinkControl,
     stalls: Stalls,
     wander: Wander,
+    idle_queues: IdleQueues,
     updated_at: Time,
     /// The rates that the disk was last given.
     remembered: Rates,
@@ -110,6 +117,7 @@ impl Congestion {
             remembered: known,
             stalls: Stalls::default(),
             wander: Wander::default(),
+            idle_queues: IdleQueues::default(),
             updated_at: Time::ZERO,
             sets_grants: true,
         }
@@ -163,7 +171,14 @@ impl Congestion {
         let is_starved = self.stalls.is_starved(now);
         // A starved host makes delays of its own, even while no piece passes.
         self.wander.update(stats, is_idle && !is_starved);
-        let host = Host { is_idle, is_starved, excused, wander: self.wander() };
+        let is_quiet = is_idle && !self.uplink.awaits_feedback();
+        let explained = Duration::from_secs_f64(excused) + self.wander();
+        let rivals = if is_quiet {
+            self.idle_queues.update(now, stats, explained)
+        } else {
+            Rivals::default()
+        };
+        let host = Host { is_idle, is_starved, excused, wander: self.wander(), rivals };
         let (cuts, narrow_paths) = self.uplink.update(now, stats, host);
         for (slot, &rate) in narrow_paths.iter() {
             self.downlink.presume_narrow(now, slot, rate);
@@ -230,9 +245,18 @@ impl Congestion {
         self.uplink.is_congested(now)
     }
 
+    /// Whether another flow keeps the uplink's queue so full that it drops much of what the node sends.
+    pub fn is_uplink_contested(&self) -> bool {
+        self.uplink.is_contested()
+    }
+
     /// The rate for which runs of pieces are sized. A small bucket or a full queue drops most of a long
-    /// run at any mean rate, so an uplink that has dropped packets gets short runs.
+    /// run at any mean rate, so an uplink that has dropped packets gets short runs. A queue that another flow
+    /// keeps full has room for one packet at a time.
     pub fn run_rate(&self) -> u64 {
+        if self.uplink.is_contested() {
+            return 0;
+        }
         self.uplink_rate() / if self.uplink.has_dropped() { 16 } else { 1 }
     }
 
@@ -273,12 +297,15 @@ impl Congestion {
     pub fn link(&self, now: Time, slot: Slot, stats: &LinkStats) -> LinkRates {
         // Redundancy for a bottleneck's drops would only cause more of them.
         let is_narrow = stats.grant.is_some_and(|grant| grant.is_narrow);
-        let may_drop = is_narrow || self.uplink.has_dropped();
+        // But a fair share of a contested queue loses packets at any rate.
+        let is_contested = self.uplink.is_contested();
+        let may_drop = !is_contested && (is_narrow || self.uplink.has_dropped());
         let most = if may_drop { self.uplink.random_loss(slot) + DROPS } else { 1.0 };
         LinkRates {
             path_limit: self.downlink.path_limit(slot).map(|rate| rate as u64),
             is_held_back: self.downlink.is_holding_back(now, slot),
             loss_to_cover: stats.loss_out.min(most as f32),
+            is_contested,
         }
     }
 }

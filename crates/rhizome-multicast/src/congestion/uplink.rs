@@ -121,9 +121,13 @@ impl UplinkControl {
         self.limit.bottleneck() != Bottleneck::Queue
     }
 
-    /// Whether all links have just shown heavy loss or a long queue, or the uplink is very slow.
+    pub fn is_contested(&self) -> bool {
+        self.limit.is_contested()
+    }
+
+    /// Whether all links have just shown heavy loss or a long queue, or the uplink is shared or very slow.
     pub fn is_congested(&self, now: Time) -> bool {
-        now < self.congested_until || self.rate() < FIRST_GUESS / 2.0
+        now < self.congested_until || self.limit.has_rival() || self.rate() < FIRST_GUESS / 2.0
     }
 
     pub fn take_decision(&mut self) -> Option<Decision> {
@@ -254,6 +258,9 @@ impl UplinkControl {
         for (slot, stats) in stats.iter() {
             self.baselines.set_overall_loss(slot, stats.loss_out);
             self.read(slot, stats.outward, host.is_idle);
+        }
+        if host.rivals.on_uplink {
+            self.limit.record_rival(now);
         }
         let (mut cuts, mut narrow) = (0, Slots::default());
         while let Some((interval, links)) = self.poll_answered(now, host) {

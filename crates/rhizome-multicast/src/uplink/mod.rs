@@ -119,6 +119,8 @@ struct Outlet {
     rations: Budget,
     /// When it was last sent a burst of the background class.
     background_at: Time,
+    /// A full queue on the way would drop all but the first packet of a send.
+    is_contested: bool,
 }
 
 pub struct Uplink {
@@ -152,6 +154,7 @@ impl Uplink {
             replies: Budget::per_second(500, 200),
             rations: Budget::per_second(16, 256),
             background_at: Time::ZERO,
+            is_contested: false,
         };
         self.links.insert(slot, link);
     }
@@ -165,7 +168,9 @@ impl Uplink {
         let burst = (bits_per_s * BURST_MS / 8000) as usize;
         self.pacer.set(now, bits_per_s, burst);
         for (slot, link) in self.links.iter_mut() {
-            let grant = neighbours.get(slot).and_then(|neighbour| neighbour.link.grant);
+            let neighbour = neighbours.get(slot);
+            link.is_contested = neighbour.is_some_and(|neighbour| neighbour.rates.is_contested);
+            let grant = neighbour.and_then(|neighbour| neighbour.link.grant);
             link.limit = grant.map(|Grant { bits_per_s, is_narrow }| {
                 let wide = (bits_per_s * WIDE_BURST_MS / 8000) as usize;
                 let burst = if is_narrow { NARROW_BURST } else { wide };
@@ -267,7 +272,8 @@ impl Uplink {
         last: Queued,
         (unsent_datagrams, unsent_bytes): (usize, usize),
     ) -> Option<Queued> {
-        let next = self.links.get(slot)?.queue.peek().filter(|next| next.block == last.block)?;
+        let link = self.links.get(slot).filter(|link| !link.is_contested)?;
+        let next = link.queue.peek().filter(|next| next.block == last.block)?;
         if next.priority.is_background()
             || unsent_datagrams >= FULL_SEND
             || self.pacer.available(now + self.lead) < unsent_bytes as i64
