@@ -295,15 +295,15 @@ fn a_block_that_is_sent_again_is_not_pushed_unasked() {
             star.send(1, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
         }
         star.run(1000);
-        let advert = Advert {
-            producer: std::array::from_fn(|at| IDENTITIES[1].key()[at]),
+        let advert = |forest: usize| Advert {
+            producer: std::array::from_fn(|at| IDENTITIES[1].key()[8 * forest + at]),
             load: 0,
             large_subtrees: 0,
             stripe_time: 11_000,
             tree_delay: 240,
             stripes: [Advertised::Subscription { delay: 0, size: 1 }; STRIPES],
         };
-        star.send(3, &Frame::Adverts(vec![advert]).to_vec());
+        star.send(3, &Frame::Adverts(vec![advert(0), advert(1)]).to_vec());
         star.send(1, &frames::live_header(&header));
         star.run(5);
         assert!(star.completes(1, &Part::new::<Hollow>(&header, &bytes, 0), 40));
