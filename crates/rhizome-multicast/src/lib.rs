@@ -27,6 +27,7 @@ pub mod job;
 
 // What the neighbours are worth, and the trees through them.
 mod congestion;
+mod ledger;
 pub mod neighbourhood;
 pub mod neighbours;
 pub mod score;

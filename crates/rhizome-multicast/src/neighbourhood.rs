@@ -132,6 +132,7 @@ impl Neighbourhood {
             self.trace.decide(now, quantity, peer, decision);
         }
         self.neighbours.record_rates(|slot, link| self.congestion.link(now, slot, link));
+        self.scores.review(now, &self.neighbours);
         let hop_ms = self.socket.hop_ms(now, self.tuning.hop_ms);
         self.trees.refresh_links(&self.neighbours, &self.scores, hop_ms);
         self.trees.set_rate(self.congestion.relay_rate());

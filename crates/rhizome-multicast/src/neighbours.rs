@@ -29,6 +29,10 @@ const DRAIN_TIME: Duration = Duration::from_millis(500);
 pub const SILENT_AFTER: Duration = Duration::from_millis(700);
 /// How many of a sender's questions other than polls are answered in a second. A survey stays just below that.
 pub const QUESTIONS: u32 = 48;
+/// A link that loses so many packets in a row has had an *outage*. A steady loss of 30 % does so once in 20,000.
+const OUTAGE_PACKETS: u64 = 8;
+/// How many keepalives an idle link carries in a second.
+const KEEPALIVES: u64 = 10;
 /// The most departed neighbours that are remembered for [`DRAIN_TIME`].
 const MAX_DEPARTED: usize = 3;
 
@@ -48,6 +52,8 @@ pub struct Neighbour {
     pub backlog: Duration,
     /// When the *run* (pieces sent back to back) that is now arriving will have come or been lost.
     pub run_ends_at: Time,
+    /// When the link was last seen to have had an outage.
+    outage_at: Option<Time>,
     /// The packet number that ends that run.
     run_last: u64,
     order: Reordering,
@@ -113,6 +119,11 @@ impl Neighbour {
     /// The loss that a generation sent now most likely meets: on a link with bursts, the [`CalmLoss`].
     pub fn likely_loss(&self) -> f32 {
         self.rates.loss_to_cover.min(self.calm.loss().unwrap_or(1.0))
+    }
+
+    /// Whether the link has had an outage within the lifetime of a block.
+    pub fn has_outages(&self, now: Time) -> bool {
+        self.outage_at.is_some_and(|at| now - at < LIVE_FOR)
     }
 
     pub fn one_way(&self) -> Duration {
@@ -225,6 +236,7 @@ impl Neighbours {
             binding_key,
             backlog: Duration::ZERO,
             run_ends_at: Time::ZERO,
+            outage_at: None,
             run_last: 0,
             order: Reordering::default(),
             calm: CalmLoss::default(),
@@ -264,6 +276,12 @@ impl Neighbours {
 
     pub fn record_packet(&mut self, now: Time, slot: Slot, number: u64) {
         let Some(neighbour) = self.slots.get_mut(slot) else { return };
+        // Keepalives have numbers too, and are not seen here.
+        let keepalives = (now - neighbour.read_at).as_millis() as u64 * KEEPALIVES / 1000;
+        let missing = number.saturating_sub(neighbour.order.highest()).saturating_sub(keepalives);
+        if neighbour.latest > 0 && missing > OUTAGE_PACKETS {
+            neighbour.outage_at = Some(now);
+        }
         neighbour.order.saw_packet(now, number);
         (neighbour.latest, neighbour.read_at) = (number, now);
     }

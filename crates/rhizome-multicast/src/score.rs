@@ -1,11 +1,11 @@
 //! One score for each peer, fed by typed observations.
 //!
-//! This is peer scoring as in gossipsub v1.1 (Vyzovitis et al., 2020, arXiv:2007.02754). Conduct adds
-//! to a penalty that decays, and thresholds on it first steer traffic away and then end the link. The
-//! penalty is in milliseconds, so that routing and repair can add it to a delay.
+//! This is peer scoring as in gossipsub v1.1 (Vyzovitis et al., 2020, arXiv:2007.02754). A peer's *penalty* is in
+//! milliseconds, so that routing and repair can add it to a delay. It has two parts. *Abuse* is what the peer does to
+//! this node, and enough of it ends the link. The debt in its ledger is for what the peer fails to do.
 //!
 //! Invariants:
-//! - Only proof cuts a peer off. Lateness, which an honest peer shares with a withholder, never does.
+//! - Only proof cuts a peer off, and no debt ends a link: an overloaded relay looks just like a withholder.
 //! - Scores are kept by roster id, so leaving and coming back clears nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,19 +15,15 @@ use rhizome_link::{Budget, PeerId, Time};
 use rhizome_overlay::{PublicKey, Roster};
 use rhizome_trace::{Decision, Quantity, Recorder};
 
-/// From this penalty on a peer is a *suspect*: the distances and ranks that it claims are not
-/// trusted.
+use crate::ledger::Ledger;
+use crate::neighbours::Neighbours;
+use crate::slot::median;
+
+/// From this penalty on a peer is a *suspect*: it leaves all trees, and the ranks that it claims are not trusted.
 const SUSPECT_MS: f32 = 100.0;
-/// At this penalty a peer is replaced.
+/// At this much abuse a peer is replaced.
 const USELESS_MS: f32 = 600.0;
-/// The penalty for being late with everything that was requested.
-const LATE_MS: f32 = 15.0;
-/// The most that one block adds for data that was kept back.
-const WITHHELD_MS: f32 = 250.0;
-/// However often blocks come, withholding is charged and a penalty decays only once in this time,
-/// which a verdict needs to take effect. Otherwise the blocks that were already on their way would
-/// add up to a withholder's replacement, and the withholder would move on to a node that has yet to
-/// learn about it.
+/// The time in which new links settle.
 const ROUND: Duration = Duration::from_millis(1400);
 /// The most peers that are replaced in a [`ROUND`] for their conduct in blocks. If more seem to deserve it,
 /// the fault may be this node's own, and it needs the rest while the new links settle.
@@ -42,7 +38,7 @@ const USELESS_AHEAD: Duration = Duration::from_secs(40);
 const MUTED_FOR: Duration = Duration::from_secs(16);
 
 /// Something that a neighbour was seen to do. `Malformed`, `Useless` and `Useful` are about one
-/// frame, and the others about one block.
+/// frame, `Served`, `Late` and `Withheld` about one generation, and the others about one block.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Observation {
     /// The peer sent a frame that does not parse, or whose signature is false.
@@ -53,12 +49,12 @@ pub enum Observation {
     Useful,
     /// The peer delivered what was requested.
     Served,
-    /// The peer was asked for too little to tell.
-    Untried,
-    /// The peer was late with this share of what was requested, as an honest relay may be.
-    Late(f32),
-    /// The peer kept data back, with this much certainty, from 0 to 1.
-    Withheld(f32),
+    /// The peer was too late with what was requested, as an honest relay may be.
+    Late,
+    /// The peer had what was requested, was free to send it, and did not.
+    Withheld,
+    /// The peer was neither greedy nor deaf.
+    Behaved,
     /// The peer took most of the block from this node, or far more than it reports having.
     Greedy,
     /// The link is up, yet the peer has not even acknowledged the header.
@@ -73,23 +69,22 @@ impl Observation {
         match self {
             Observation::Malformed => "it sent malformed frames",
             Observation::Useless => "it sent too many useless frames",
-            Observation::Late(_) => "it was late",
-            Observation::Withheld(_) => "it kept data back",
+            Observation::Late => "it was late more often than its fellows",
+            Observation::Withheld => "it kept data back",
             Observation::Greedy => "it took too much",
             Observation::Deaf => "it never acknowledged a header",
-            Observation::Served => "it delivered",
-            Observation::Untried => "too little was asked of it to tell",
-            Observation::Useful | Observation::Lag(_) => "no reason",
+            Observation::Behaved => "it behaved",
+            Observation::Served | Observation::Useful | Observation::Lag(_) => "no reason",
         }
     }
 }
 
 struct Score {
-    penalty: f32,
+    abuse_ms: f32,
+    ledger: Ledger,
+    /// What the ledger counts against the peer beside its fellows, as of the last [review](Scores::review).
+    handicap_ms: f32,
     lag: u16,
-    /// When the penalty may next rise for data that was kept back, and when it may next decay.
-    next_charge: Time,
-    next_decay: Time,
     is_cut_off: bool,
     /// How many malformed frames cost no penalty, because an honest peer sends a few now and then.
     malformed: Budget,
@@ -102,10 +97,10 @@ struct Score {
 impl Default for Score {
     fn default() -> Score {
         Score {
-            penalty: 0.0,
+            abuse_ms: 0.0,
+            ledger: Ledger::default(),
+            handicap_ms: 0.0,
             lag: 0,
-            next_charge: Time::ZERO,
-            next_decay: Time::ZERO,
             is_cut_off: false,
             malformed: Budget::per_second(1, 16),
             muted_until: Time::ZERO,
@@ -135,7 +130,7 @@ impl Scores {
 
     /// What a peer's past counts against it, in milliseconds.
     pub fn penalty(&self, peer: PeerId) -> f32 {
-        self.by_peer.get(&peer).map_or(0.0, |score| score.penalty)
+        self.by_peer.get(&peer).map_or(0.0, |score| score.abuse_ms + score.handicap_ms)
     }
 
     /// The penalty on the operator's scale: 1 for none, and 0 for the one that ends the link.
@@ -145,11 +140,6 @@ impl Scores {
 
     pub fn is_suspect(&self, peer: PeerId) -> bool {
         self.penalty(peer) >= SUSPECT_MS
-    }
-
-    /// Whether a peer has over half the penalty at which it is replaced.
-    pub fn is_half_spent(&self, peer: PeerId) -> bool {
-        self.penalty(peer) > USELESS_MS / 2.0
     }
 
     /// By how many milliseconds the last block showed that a peer understates its distance.
@@ -170,8 +160,8 @@ impl Scores {
     /// connects again, it starts with half the penalty at which peers are replaced.
     pub fn observe(&mut self, now: Time, peer: PeerId, observation: Observation) -> bool {
         let score = self.by_peer.entry(peer).or_default();
-        let penalty = score.penalty;
-        score.penalty = match observation {
+        let (penalty, debt_ms) = (score.abuse_ms, score.ledger.debt_ms());
+        score.abuse_ms = match observation {
             Observation::Malformed if !score.malformed.take(now) => {
                 score.muted_until = now + MUTED_FOR;
                 USELESS_MS
@@ -185,22 +175,19 @@ impl Scores {
                 score.useless_until = score.useless_until - USELESS_INTERVAL;
                 penalty
             }
-            Observation::Served => penalty * 0.7,
-            Observation::Untried if now < score.next_decay => penalty,
-            Observation::Untried => {
-                score.next_decay = now + ROUND;
-                penalty * 0.97
+            Observation::Served => {
+                score.ledger.record_served(now);
+                penalty
             }
-            // Lateness alone never makes a peer a suspect. An honest relay that is busy is late
-            // too, and shunning it would make the others busier.
-            Observation::Late(share) => {
-                (2.0 * penalty + LATE_MS * share).min(SUSPECT_MS * 0.8).max(penalty)
+            Observation::Late => {
+                score.ledger.record_late(now);
+                penalty
             }
-            Observation::Withheld(_) if now < score.next_charge => penalty,
-            Observation::Withheld(certainty) => {
-                score.next_charge = now + ROUND;
-                penalty + WITHHELD_MS * certainty.min(1.0)
+            Observation::Withheld => {
+                score.ledger.strike(now);
+                penalty
             }
+            Observation::Behaved => penalty * 0.7,
             Observation::Greedy => penalty + USELESS_MS / 3.0,
             Observation::Deaf => penalty + USELESS_MS / 2.0,
             Observation::Lag(ms) => {
@@ -208,24 +195,55 @@ impl Scores {
                 penalty
             }
         };
-        if score.penalty.round() != penalty.round() {
-            let decision =
-                Decision::new(penalty.into(), score.penalty.into(), observation.reason(), &[]);
-            self.trace.decide(now, Quantity::Penalty, Some(peer), decision);
-        }
-        if score.penalty < USELESS_MS {
+        let after = score.abuse_ms + score.ledger.debt_ms();
+        trace_penalty(&self.trace, now, peer, (penalty + debt_ms, after), observation);
+        if score.abuse_ms < USELESS_MS {
             return false;
         }
         if !matches!(observation, Observation::Malformed | Observation::Useless) {
             let Some(until) = self.replacing_until.iter_mut().find(|until| **until <= now) else {
                 // The peer goes at its next offence.
-                score.penalty = USELESS_MS.next_down();
+                score.abuse_ms = USELESS_MS.next_down();
                 return false;
             };
             *until = now + ROUND;
         }
-        score.penalty = USELESS_MS / 2.0;
+        score.abuse_ms = USELESS_MS / 2.0;
         true
+    }
+
+    /// Judges each neighbour's ledger beside those of its fellows.
+    ///
+    /// At most half of the neighbours are suspects for their debts: if more seem to deserve it, the fault may be this
+    /// node's own. While any is, one that has yet to serve anything may well be the next, and is nearly a suspect.
+    pub fn review(&mut self, now: Time, neighbours: &Neighbours) {
+        let scores = neighbours.sources().filter_map(|(_, fellow)| self.by_peer.get(&fellow.id));
+        let fellows = scores.filter(|score| score.ledger.has_served());
+        let usual = median(fellows.map(|score| score.ledger.lateness())).unwrap_or(0.0);
+        let mut debts = Vec::new();
+        for (_, neighbour) in neighbours.sources() {
+            let Score { ledger, abuse_ms, .. } = self.by_peer.entry(neighbour.id).or_default();
+            if ledger.review(now, neighbour.link.last_heard, usual) {
+                let before = *abuse_ms + ledger.debt_ms();
+                ledger.strike(now);
+                let change = (before, *abuse_ms + ledger.debt_ms());
+                trace_penalty(&self.trace, now, neighbour.id, change, Observation::Late);
+            }
+            debts.push((ledger.has_served(), ledger.debt_ms(), neighbour.id));
+        }
+        debts.sort_by(|a, b| a.0.cmp(&b.0).then(b.1.total_cmp(&a.1)));
+        let is_attacked = debts.iter().any(|&(_, debt_ms, _)| debt_ms >= SUSPECT_MS);
+        let mut room = debts.len() / 2;
+        for (has_served, debt_ms, peer) in debts {
+            let score = self.by_peer.entry(peer).or_default();
+            score.handicap_ms = if debt_ms >= SUSPECT_MS && room > 0 {
+                room -= 1;
+                debt_ms
+            } else {
+                let is_untried = is_attacked && !has_served;
+                SUSPECT_MS.next_down().min(if is_untried { SUSPECT_MS } else { debt_ms })
+            };
+        }
     }
 
     /// The peers that a roster knows whose keys are cut off.
@@ -247,6 +265,19 @@ impl Scores {
     }
 }
 
+fn trace_penalty(
+    trace: &Recorder,
+    now: Time,
+    peer: PeerId,
+    (old, new): (f32, f32),
+    cause: Observation,
+) {
+    if old.round() != new.round() {
+        let decision = Decision::new(old.into(), new.into(), cause.reason(), &[]);
+        trace.decide(now, Quantity::Penalty, Some(peer), decision);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -265,10 +296,10 @@ mod tests {
     }
 
     #[test]
-    fn lateness_costs_traffic_withholding_costs_the_link_and_neither_cuts_a_peer_off() {
-        assert_eq!(fate(Observation::Late(1.0)), (None, None));
+    fn only_abuse_costs_the_link_and_nothing_but_proof_cuts_a_peer_off() {
+        assert_eq!(fate(Observation::Late).1, None);
+        assert_eq!(fate(Observation::Withheld).1, None);
         assert_eq!(fate(Observation::Malformed), (None, None));
-        assert_eq!(fate(Observation::Withheld(1.0)), (Some(1), Some(3)));
         assert_eq!(fate(Observation::Greedy), (Some(1), Some(3)));
         assert_eq!(fate(Observation::Deaf), (Some(1), Some(2)));
     }
@@ -277,20 +308,10 @@ mod tests {
     fn peers_that_offend_together_are_replaced_two_at_a_time() {
         let (mut scores, mut linked) = (Scores::default(), Vec::from_iter((0..5).map(peer)));
         let left = [1, 2, 3, 4, 5].map(|block| {
-            linked.retain(|&id| !scores.observe(at(2000 * block), id, Observation::Withheld(1.0)));
+            linked.retain(|&id| !scores.observe(at(2000 * block), id, Observation::Greedy));
             linked.len()
         });
         assert_eq!(left, [5, 5, 3, 1, 0]);
-    }
-
-    #[test]
-    fn quick_blocks_neither_replace_a_withholder_sooner_nor_forgive_it_sooner() {
-        let mut scores = Scores::default();
-        for block in 0..100 {
-            let seen = if block < 4 { Observation::Withheld(1.0) } else { Observation::Untried };
-            assert!(!scores.observe(at(250 * block), peer(0), seen));
-            assert!(scores.is_suspect(peer(0)));
-        }
     }
 
     #[test]
@@ -298,7 +319,7 @@ mod tests {
         let mut scores = Scores::default();
         assert!((0..20).any(|_| scores.observe(at(0), peer(0), Observation::Malformed)));
         assert!(scores.is_suspect(peer(0)));
-        (0..4).for_each(|_| assert!(!scores.observe(at(9000), peer(0), Observation::Served)));
+        (0..4).for_each(|_| assert!(!scores.observe(at(9000), peer(0), Observation::Behaved)));
         assert!(!scores.is_suspect(peer(0)));
     }
 
@@ -337,29 +358,11 @@ mod tests {
     }
 
     #[test]
-    fn a_penalty_grows_with_the_offence_and_fades_faster_by_service_than_by_time() {
-        let after = |observations: &[Observation]| {
-            let mut scores = Scores::default();
-            observations.iter().for_each(|&it| assert!(!scores.observe(at(0), peer(0), it)));
-            assert_eq!((scores.penalty(peer(1)), scores.trust(peer(1))), (0.0, 1.0));
-            scores.penalty(peer(0))
-        };
-        let (late, withheld) = (Observation::Late(0.5), Observation::Withheld(0.5));
-        assert_eq!(after(&[late]), LATE_MS / 2.0);
-        assert_eq!(after(&[late, late]), 3.0 * after(&[late]), "a habit costs more than its sum");
-        assert_eq!(after(&[withheld]), WITHHELD_MS / 2.0);
-        assert_eq!(after(&[withheld, late]), after(&[withheld]));
-        let [served, untried] =
-            [Observation::Served, Observation::Untried].map(|it| after(&[withheld, it]));
-        assert!(0.0 < served && served < untried && untried < after(&[withheld]));
-    }
-
-    #[test]
     fn lag_and_a_cut_off_are_remembered_of_one_peer_alone() {
         let mut scores = Scores::default();
         scores.observe(at(0), peer(0), Observation::Served);
         scores.observe(at(0), peer(0), Observation::Lag(40));
-        scores.observe(at(0), peer(1), Observation::Untried);
+        scores.observe(at(0), peer(1), Observation::Behaved);
         scores.cut_off(&config(ME).roster, peer(0));
         let known = |id| (scores.lag(id), scores.is_cut_off(id));
         assert_eq!([known(peer(0)), known(peer(1))], [(40, true), (0, false)]);

@@ -281,27 +281,15 @@ impl<B: Backend> Mesh<B> {
         self.search(now, name);
     }
 
-    /// Reviews each transfer, scores its peers, and drops what is no longer needed.
+    /// Reviews each transfer, and drops what is no longer needed.
     pub(super) fn review_blocks(&mut self, now: Time) {
-        let table = &mut self.table;
         let Multicast { transfers, around, out, .. } = &mut self.multicast;
-        let mut conducts = Vec::new();
         transfers.iter_mut().for_each(|transfer| {
             if transfer.review_seeding(now, around, &mut out.uplink) {
                 out.review_at_once(now);
             }
             transfer.exchange_leftovers(now, around, &mut out.uplink);
-            let (id, distance) = (transfer.block().id(), transfer.block().distance());
-            conducts
-                .extend(transfer.poll_conduct(now, around).map(|conduct| (id, distance, conduct)));
         });
-        for (id, distance, conduct) in conducts {
-            // Honest neighbours seem silent or late if they have another block, or are waiting.
-            let is_disputed = table.listed(id.height).is_some_and(Entry::is_disputed);
-            if !is_disputed && table.position().is_near(distance) {
-                out.observations.extend(conduct);
-            }
-        }
         self.settle(now);
         let Multicast { intake, transfers, around, out, .. } = &mut self.multicast;
         intake.expire(now, transfers, around, out);

@@ -186,6 +186,7 @@ impl<B: Backend> Mesh<B> {
         self.follow_overlay(now);
         if self.multicast.out.timers.has_expired(Timer::Upkeep, now) {
             // First the neighbours, then the blocks that depend on them, then what is missing.
+            self.review_conduct(now);
             self.refresh_links(now);
             self.multicast.handle_upkeep(now);
             self.review_position(now);

@@ -92,6 +92,23 @@ impl<B: Backend> Mesh<B> {
         }
     }
 
+    /// Scores what the neighbours have done in live blocks.
+    pub(super) fn review_conduct(&mut self, now: Time) {
+        for transfer in self.multicast.transfers.iter_mut() {
+            let Some(conduct) = transfer.poll_conduct(now, &self.multicast.around) else {
+                continue;
+            };
+            // Honest neighbours seem silent or late if they have another block, or are waiting.
+            let block = transfer.block();
+            let is_disputed =
+                self.table.listed(block.id().height).is_some_and(|entry| entry.is_disputed());
+            if !is_disputed && self.table.position().is_near(block.distance()) {
+                self.multicast.out.observations.extend(conduct);
+            }
+        }
+        self.settle(now);
+    }
+
     pub(super) fn observe(&mut self, now: Time, peer: PeerId, observation: Observation) {
         if self.multicast.around.scores.observe(now, peer, observation) {
             self.multicast.out.counters.expelled += 1;

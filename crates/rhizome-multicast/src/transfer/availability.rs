@@ -119,10 +119,6 @@ impl Availability {
         self.sources.saturating_sub(self.complete[slot])
     }
 
-    pub fn has_half(&self, slot: Slot) -> bool {
-        self.complete[slot] * 2 >= self.sources
-    }
-
     pub fn has_enough(&self, slot: Slot) -> bool {
         self.complete[slot] >= self.sources
     }

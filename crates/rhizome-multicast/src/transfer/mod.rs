@@ -517,43 +517,43 @@ impl<B: Backend> Transfer<B> {
         self.download.withdraw(now);
     }
 
-    /// What each peer's score should learn from a block that was live. It is returned only once, when
-    /// the block has been known here for as long as its [`DEADLINE`].
+    /// What the peers' scores have yet to learn from a block that was live. Each generation counts at once, and
+    /// the block as a whole when it has been known here for as long as its [`DEADLINE`].
     pub fn poll_conduct(
         &mut self,
         now: Time,
         around: &Neighbourhood,
     ) -> Option<Vec<(PeerId, Observation)>> {
         // Over a block that its producer has spoilt, honest peers ask twice and give up.
-        let born =
-            self.assembly.born().filter(|_| !self.is_marked && !self.assembly.is_spoilt())?;
+        let born = self.assembly.born().filter(|_| !self.assembly.is_spoilt())?;
+        let view = View::new(now, &self.assembly, &self.availability, around);
+        let mut observations = match &mut self.seeding {
+            Some(seeding) => seeding.poll_conduct(&view),
+            None => self.download.poll_conduct(&view),
+        };
         // Peers have had only as long as this node has known of the block, however old it is said to be.
-        if now - born.max(self.assembly.opened_at()) < DEADLINE {
-            return None;
+        if self.is_marked || now - born.max(self.assembly.opened_at()) < DEADLINE {
+            return Some(observations).filter(|observations| !observations.is_empty());
         }
         self.is_marked = true;
-        let view = self.view(now, around);
-        let as_first_hop = self.seeding.as_ref().map(|seeding| seeding.conduct(&view));
         // In a small mesh, or of a block with few generations, anyone may have to take most from one peer.
         // So may a pinned peer, which may have no other.
         let has_choice =
             self.peers().len() * 3 >= MAX_NEIGHBOURS * 2 && view.block.sources() >= STRIPES;
-        let (lags, mut observations) = (self.download.understatements(), Vec::new());
+        let lags = self.download.understatements();
         for (slot, neighbour) in view.peer_links() {
-            let conduct = match as_first_hop.as_ref().and_then(|conduct| conduct.get(slot)) {
+            let conduct = if neighbour.is_silent(now) {
                 // A silent neighbour has most likely crashed, and its link will time out.
-                _ if neighbour.is_silent(now) => Observation::Late(1.0),
-                _ if !view.peers.has_answered(slot) && now - neighbour.joined_at > DEADLINE * 2 => {
-                    Observation::Deaf
-                }
-                _ if has_choice
-                    && !neighbour.role.is_pinned()
-                    && self.upload.is_greedy(&view, slot, neighbour.link.loss_out) =>
-                {
-                    Observation::Greedy
-                }
-                Some(&conduct) => conduct,
-                None => self.download.conduct(&view, slot),
+                Observation::Late
+            } else if !view.peers.has_answered(slot) && now - neighbour.joined_at > DEADLINE * 2 {
+                Observation::Deaf
+            } else if has_choice
+                && !neighbour.role.is_pinned()
+                && self.upload.is_greedy(&view, slot, neighbour.link.loss_out)
+            {
+                Observation::Greedy
+            } else {
+                Observation::Behaved
             };
             observations.push((neighbour.id, conduct));
             observations.extend(lags.get(slot).map(|&ms| (neighbour.id, Observation::Lag(ms))));

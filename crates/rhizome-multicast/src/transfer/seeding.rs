@@ -17,7 +17,7 @@
 use std::collections::BTreeSet;
 
 use rhizome_codec::Geometry;
-use rhizome_link::Time;
+use rhizome_link::{PeerId, Time};
 use rhizome_trace::Stage;
 use rhizome_wire::wire::{RankReport, STRIPES};
 
@@ -25,8 +25,8 @@ use super::view::{TAIL, View};
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::score::Observation;
-use crate::slot::{PerSlot, Slot, SlotSet, Slots, median};
-use crate::time::in_ms;
+use crate::slot::{PerSlot, Slot, SlotSet, median};
+use crate::time::{in_ms, ms};
 
 /// A generation has spread once one in this many of the producer's neighbours has it from others.
 const WITNESS_SHARE: usize = 3;
@@ -46,12 +46,6 @@ const DEEP_FROM: usize = 100;
 /// The score penalty, in milliseconds, at which a neighbour's [reliability](Seeding::reliability)
 /// is a half.
 const HALF_RELIABLE_MS: f32 = 60.0;
-/// A first hop is scored only if it was sent at least this many generations.
-const FEWEST_JUDGED: usize = 3;
-/// A first hop's generations may take a third longer to spread than is usual, or this many milliseconds.
-const GRACE_MS: f32 = 65.0;
-/// A first hop that is seen to pass on this share of what the best one does can be late, but does not withhold.
-const RELAYING_SHARE: f32 = 0.75;
 
 /// The offset in the producer's queue, in milliseconds behind first copies to first hops, of a
 /// generation that nobody has been sent and that another neighbour requests.
@@ -108,6 +102,10 @@ pub(super) struct Seeding {
     /// How long a generation may take to get beyond each first hop. It is 0 for one that is failing or
     /// is not seen to relay.
     trusted_ms: PerSlot<f32>,
+    /// The same for every first hop.
+    limit_ms: PerSlot<f32>,
+    /// The first hops whose conduct has been returned.
+    judged: SlotSet,
     /// For each generation, the neighbours that said that they had it before it was sent.
     claimed_early: Vec<SlotSet>,
     /// The source generations that no neighbour has yet reported as complete.
@@ -127,6 +125,8 @@ impl Seeding {
             released: enough,
             failing: SlotSet::default(),
             trusted_ms: PerSlot::default(),
+            limit_ms: PerSlot::default(),
+            judged: SlotSet::default(),
             claimed_early: vec![SlotSet::default(); geometry.generations()],
             unreceived: (0..geometry.sources()).collect(),
             is_first,
@@ -225,6 +225,7 @@ impl Seeding {
             // Only another neighbour can show that a generation has got on.
             let is_stuck = stuck >= 2 && view.neighbours.len() > 1;
             self.failing.set(slot, is_stuck || view.is_out(slot));
+            self.limit_ms[slot] = limit;
             self.trusted_ms[slot] =
                 if relays && !self.failing.contains(slot) { limit } else { 0.0 };
         }
@@ -299,35 +300,39 @@ impl Seeding {
         SECOND_COPY_MS + for_peer + held * EACH_HOLDER_MS
     }
 
-    /// Scores each neighbour as a first hop, by how much longer its generations took to spread than
-    /// those of the median first hop that relays.
-    pub fn conduct<B: Backend>(&self, view: &View<'_, B>) -> Slots<Observation> {
-        let took = view.neighbours.iter().filter_map(|(slot, neighbour)| {
-            Some((slot, self.mean_spread_ms(view, slot)? - in_ms(neighbour.one_way())))
-        });
-        let took: Slots<f32> = took.collect();
-        let most =
-            took.iter().map(|(slot, _)| self.passed_on_share(view, slot)).fold(0.0, f32::max);
-        // From 0 at the relaying share to 1 at twice as far below the best.
-        let debt = |slot| {
-            (most * RELAYING_SHARE - self.passed_on_share(view, slot)) / (1.0 - RELAYING_SHARE)
-        };
-        let relaying = took.iter().filter(|&(slot, _)| debt(slot) <= 0.0);
-        let usual = median(relaying.map(|(_, &ms)| ms)).unwrap_or(0.0).max(usual_rtt_ms(view));
-        let grace = GRACE_MS.max(usual / 3.0);
-        let lateness = |ms: &f32| ((ms - usual - grace) / (2.0 * grace)).min(1.0);
-        let is_suspect =
-            |slot| view.neighbours.get(slot).is_some_and(|hop| view.scores.is_suspect(hop.id));
-        let conduct = |slot| match took.get(slot).map(lateness) {
-            Some(behind) if behind.min(debt(slot)) > 0.0 => {
-                Observation::Withheld(behind.min(debt(slot)))
+    /// What became of a first hop's copies, once each has had its time. It is returned only once.
+    ///
+    /// A copy is late if it was not passed on, and no other neighbour had it within the first hop's limit. A first
+    /// hop withholds if most of its copies are late, and it passes on none while others do.
+    pub fn poll_conduct<B: Backend>(&mut self, view: &View<'_, B>) -> Vec<(PeerId, Observation)> {
+        let mut conduct = Vec::new();
+        let is_relaying = |slot| self.passed_on_share(view, slot) > 0.0;
+        let is_seeded = view.is_live() && (self.has_got_out() || !view.is_before_deadline());
+        if !is_seeded || !view.peers.peers().iter().any(is_relaying) {
+            return conduct;
+        }
+        for (slot, hop) in view.peer_links() {
+            let limit = ms(self.limit_ms[slot]);
+            let copies = Vec::from_iter(self.first_copies_to(view, slot).copied());
+            if self.judged.contains(slot) || copies.iter().any(|copy| view.now < copy.at + limit) {
+                continue;
             }
-            // A suspect that relays clears itself, however slowly it does so.
-            Some(behind) if behind > 0.0 && !is_suspect(slot) => Observation::Late(behind),
-            Some(_) => Observation::Served,
-            None => Observation::Untried,
-        };
-        view.peers.peers().iter().map(|slot| (slot, conduct(slot))).collect()
+            self.judged.insert(slot);
+            let is_late = |copy: &&FirstCopy| {
+                !copy.is_passed_on
+                    && copy.escaped_at.or(copy.spread_at).is_none_or(|at| at > copy.at + limit)
+            };
+            let late = copies.iter().filter(is_late).count();
+            let verdict =
+                |index| if index < late { Observation::Late } else { Observation::Served };
+            conduct.extend((0..copies.len()).map(|index| (hop.id, verdict(index))));
+            let is_up = !hop.has_outages(view.now) && !hop.is_silent(view.now);
+            if late > (copies.len() / 2).max(1) && self.passed_on_share(view, slot) == 0.0 && is_up
+            {
+                conduct.push((hop.id, Observation::Withheld));
+            }
+        }
+        conduct
     }
 
     /// Releases parity to make up for generations that went, or will go, to failing first hops.
@@ -413,13 +418,6 @@ impl Seeding {
         });
         median(waits).unwrap_or(0.0)
     }
-
-    /// How long a first hop's generations took to spread, if it had enough to be judged on.
-    fn mean_spread_ms<B: Backend>(&self, view: &View<'_, B>, slot: Slot) -> Option<f32> {
-        let took = |copy: &FirstCopy| in_ms(copy.spread_at.unwrap_or(view.now) - copy.at);
-        let count = self.first_copies_to(view, slot).count();
-        mean(self.first_copies_to(view, slot).map(took)).filter(|_| count >= FEWEST_JUDGED)
-    }
 }
 
 fn mean(values: impl Iterator<Item = f32>) -> Option<f32> {
@@ -459,7 +457,7 @@ mod tests {
 
     use super::*;
     use crate::backend::Ristretto;
-    use crate::fixtures::{ME, PRODUCER, at, header, neighbourhood};
+    use crate::fixtures::{ME, PRODUCER, at, header, link, neighbourhood, peer};
     use crate::job::BlockId;
     use crate::transfer::assembly::Assembly;
     use crate::transfer::availability::Availability;
@@ -492,15 +490,17 @@ mod tests {
         assert!(!is_failing(true, 1000, ME), "the trees are borrowed");
     }
 
-    /// The verdicts on four first hops, whose generations reach a fifth neighbour after these times.
+    /// The last verdicts on four first hops, whose generations reach a fifth neighbour after these times.
     /// Those of the first `repeated` have had second copies by then.
-    fn verdicts(took_ms: [u64; 4], repeated: usize) -> [Observation; 4] {
-        let around = neighbourhood(PRODUCER, &[0; 6]);
+    fn verdicts(took_ms: [u64; 4], repeated: usize) -> [Option<Observation>; 4] {
+        let mut around = neighbourhood(PRODUCER, &[0; 6]);
+        around.refresh(at(3000), |_| Some(link(at(3000), 0)));
         let id = BlockId { height: Height(1), attempt: 1 };
-        let block = Assembly::<Ristretto>::new(at(0), id, header(1, 1 << 20), PRODUCER);
+        let mut block = Assembly::<Ristretto>::new(at(0), id, header(1, 1 << 20), PRODUCER);
+        block.set_born(at(0), at(0));
         let mut peers = Availability::new(block.geometry());
         let mut seeding = Seeding::new(block.geometry(), 0, true);
-        for generation in 0..4 * FEWEST_JUDGED {
+        for generation in 0..12 {
             let first_hop = generation % 4;
             peers.join(first_hop);
             for slot in [first_hop].into_iter().chain((first_hop < repeated).then_some(5)) {
@@ -511,20 +511,23 @@ mod tests {
             let view = View::new(at(took_ms[first_hop]), &block, &peers, &around);
             seeding.handle_complete(&view, generation);
         }
-        let conduct = seeding.conduct(&View::new(at(1250), &block, &peers, &around));
-        std::array::from_fn(|slot| *conduct.get(slot).unwrap())
+        let view = View::new(at(3000), &block, &peers, &around);
+        seeding.review(&view);
+        let conduct = seeding.poll_conduct(&view);
+        std::array::from_fn(|slot| Some(conduct.iter().rfind(|(id, _)| *id == peer(slot))?.1))
     }
 
     #[test]
-    fn first_hops_that_are_slow_together_have_served_and_one_that_lags_them_is_only_late() {
-        assert_eq!(verdicts([600, 550, 500, 100], 0), [Observation::Served; 4]);
-        assert_eq!(verdicts([600, 550, 500, 100], 1), [Observation::Served; 4]);
-        assert_eq!(verdicts([600, 100, 100, 100], 0)[0], Observation::Late(1.0));
+    fn a_first_hop_that_passes_its_generations_on_has_served_however_slowly() {
+        let served = [Some(Observation::Served); 4];
+        assert_eq!(verdicts([600, 550, 500, 100], 0), served);
+        assert_eq!(verdicts([600, 550, 500, 100], 1), served);
+        assert_eq!(verdicts([600, 100, 100, 100], 0), served);
     }
 
     #[test]
     fn first_hops_that_pass_nothing_on_do_not_excuse_each_other() {
-        let (withheld, served) = (Observation::Withheld(1.0), Observation::Served);
+        let (withheld, served) = (Some(Observation::Withheld), Some(Observation::Served));
         assert_eq!(verdicts([600, 550, 500, 100], 3), [withheld, withheld, withheld, served]);
     }
 

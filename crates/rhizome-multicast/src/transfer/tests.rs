@@ -42,6 +42,8 @@ struct Node {
     packets: u64,
     /// By how much the parent's round trip exceeds its least.
     parent_queue: Duration,
+    /// What each link loses.
+    loss: f32,
     is_downlink_full: bool,
     rng: SmallRng,
 }
@@ -75,6 +77,7 @@ impl Node {
             now_ms: BORN_MS,
             packets: 0,
             parent_queue: Duration::ZERO,
+            loss: 0.3,
             is_downlink_full: false,
             rng,
         }
@@ -156,6 +159,7 @@ impl Node {
         self.around.refresh(now, |id| {
             let slot = (0..RTTS_MS.len()).find(|&slot| peer(slot) == id);
             let mut link = link(now, slot.map_or(MIDDLE_RTT_MS, |slot| RTTS_MS[slot]));
+            link.loss_in = self.loss;
             if id == peer(PARENT) {
                 link.rtt += self.parent_queue;
             }
@@ -225,6 +229,39 @@ fn a_parent_that_is_waiting_itself_is_given_far_longer_than_one_that_keeps_a_gen
     };
     assert!((230..250).contains(&asks_at(0)), "{}", asks_at(0));
     assert!((100..160).contains(&asks_at(1)), "{}", asks_at(1));
+}
+
+#[test]
+fn the_less_a_link_loses_the_sooner_a_request_times_out() {
+    let asks_at = |loss| {
+        let mut node = Node { loss, ..Node::live() };
+        node.hear_has(NEAR, 1);
+        node.asks_near_at(true)
+    };
+    assert_eq!([0.01, 0.1, 0.3].map(asks_at), [115, 165, 240]);
+}
+
+#[test]
+fn a_strike_needs_a_sender_that_has_the_generation_and_is_idle() {
+    let is_struck = |parent_has, backlog_ms, is_sending| {
+        let mut node = Node::live();
+        node.hear_has(PARENT, parent_has);
+        node.around.neighbours.record_backlog(PARENT, Duration::from_millis(backlog_ms));
+        node.hear_has(NEAR, 1);
+        for _ in 0..60 {
+            node.now_ms += 5;
+            if is_sending {
+                node.around.neighbours.record_run(node.now(), PARENT, 0, Duration::ZERO);
+                node.around.neighbours.record_packet(node.now(), PARENT, 1);
+            }
+            node.review();
+        }
+        let conduct = node.transfer.poll_conduct(node.now(), &node.around).unwrap_or_default();
+        assert!(conduct.contains(&(peer(PARENT), Observation::Late)));
+        conduct.contains(&(peer(PARENT), Observation::Withheld))
+    };
+    assert!(is_struck(1, 0, false));
+    assert!(!is_struck(0, 0, false) && !is_struck(1, 8, false) && !is_struck(1, 0, true));
 }
 
 #[test]
@@ -523,7 +560,7 @@ fn a_peer_that_ignores_a_block_is_deaf_only_if_its_link_is_alive() {
     let later = at(BORN_MS) + DEADLINE * 2;
     node.around.refresh(later, |id| (id == peer(NEAR)).then(|| link(later, RTTS_MS[NEAR])));
     let conduct = node.transfer.poll_conduct(later, &node.around).unwrap();
-    assert_eq!(conduct, [(peer(PARENT), Observation::Late(1.0)), (peer(NEAR), Observation::Deaf)]);
+    assert_eq!(conduct, [(peer(PARENT), Observation::Late), (peer(NEAR), Observation::Deaf)]);
 }
 
 #[test]

@@ -1,9 +1,7 @@
 //! How the producer picks the neighbours that it sends each stripe to: its first hop, and any further roots.
 //!
 //! This is a greedy assignment. Each stripe goes to the neighbour for which `delay + handicap + n ×
-//! step` is least, `n` being the stripes that it would then have. The handicap does not count against a
-//! neighbour's first stripe. So a penalty shifts load, but leaves the traffic by which an honest
-//! neighbour clears it, and a hostile one earns its replacement.
+//! step` is least, `n` being the stripes that it would then have.
 //!
 //! A stripe's further roots should lie in other parts of the world. The producer knows only delays, so
 //! each of them is sought at a quantile of the neighbours' delays.
@@ -83,10 +81,9 @@ impl FirstHops {
             let silence = if is_silent { f32::from(LONGEST_WAY_MS) } else { 0.0 };
             let is_crowded = stripes as usize * MAX_NEIGHBOURS > 2 * STRIPES;
             let crowding = if is_crowded { CROWDED_MS } else { 0.0 };
-            let handicap = if stripes > 1.0 { link.handicap } else { 0.0 };
             f32::from(link.delay.abs_diff(best_delay))
                 + crowding
-                + handicap
+                + link.handicap
                 + silence
                 + stripes * step_ms(link.stripe_time.unwrap_or(0))
         };

@@ -459,7 +459,7 @@ mod tests {
     }
 
     #[test]
-    fn a_suspect_keeps_the_one_stripe_by_which_it_can_clear_itself() {
+    fn a_suspect_is_no_first_hop() {
         let mut node = Node::new(PRODUCER, &[20; 12]);
         let Neighbourhood { trees, neighbours, scores, .. } = &mut node.around;
         (0..4).for_each(|slot| _ = scores.observe(node.now, peer(slot), Observation::Deaf));
@@ -468,7 +468,7 @@ mod tests {
         node.review();
         let forest = node.around.trees.forest((PRODUCER, Size::Large)).unwrap();
         let stripes = |slot| (0..STRIPES).filter(|&it| forest.first_hop(it) == Some(slot)).count();
-        assert_eq!([0, 1, 2, 3].map(stripes), [1; 4]);
+        assert_eq!([0, 1, 2, 3].map(stripes), [0; 4]);
     }
 
     #[test]
@@ -500,7 +500,7 @@ mod tests {
     fn a_new_forest_waits_a_while_for_a_better_offer_than_a_suspects() {
         let mut node = Node::new(ME, &[20]);
         let Neighbourhood { trees, neighbours, scores, .. } = &mut node.around;
-        scores.observe(node.now, peer(0), Observation::Withheld(1.0));
+        scores.observe(node.now, peer(0), Observation::Deaf);
         trees.refresh_links(neighbours, scores, 9.0);
         node.hear(0, offer(0));
         node.review();

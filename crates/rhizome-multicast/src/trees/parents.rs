@@ -169,14 +169,23 @@ impl Parents {
             }
             let weight = f32::from(inputs.subtrees[stripe].size).powf(SIZE_POWER);
             let cost = |route| self.cost(route, stripe, weight, &prices, inputs);
+            let is_suspect = |route: &Route| {
+                Some(route.parent) != inputs.producer
+                    && inputs.links.get(route.parent).is_some_and(|link| link.is_suspect)
+            };
+            let fled = self.route(stripe).filter(is_suspect);
             let best = (inputs.links.iter())
                 .filter(|&(slot, _)| Some(slot) != current.map(|route| route.parent))
-                .filter(|&(slot, _)| self.is_feasible(now, slot, stripe, inputs))
+                .filter(|&(slot, _)| {
+                    self.is_feasible(now, slot, stripe, inputs)
+                        || fled.is_some_and(|old| self.is_outside(old, slot, stripe, inputs))
+                })
                 .filter_map(|(slot, _)| self.route_via(slot, stripe, inputs))
                 .map(|route| (route, cost(route) + prices.step[route.parent]))
                 .min_by(|a, b| a.1.total_cmp(&b.1));
 
             let route = match (current, best) {
+                (_, Some((best, _))) if fled.is_some() && !is_suspect(&best) => Some(best),
                 (Some(current), Some((best, best_cost))) => {
                     let gain = cost(current) - best_cost;
                     chosen.is_unsettled |= gain > 0.0;
@@ -271,6 +280,19 @@ impl Parents {
         // A leaf has no descendants, so it may take any route, a longer one too.
         now - inputs.subtrees[stripe].had_child_at >= HOLD
             || self.stripes[stripe].feasibility_distance.is_none_or(|least| distance < least)
+    }
+
+    /// A weaker test for a node that must leave its `old` route. A descendant that is no child has at least two
+    /// more hops, and the way down to it is no shorter than its link.
+    fn is_outside(&self, old: Route, slot: Slot, stripe: usize, inputs: &Inputs<'_>) -> bool {
+        let offer = inputs.heard.get(slot).map(|advert| advert.stripes[stripe]);
+        let (Some(Advertised::Offer { distance, hops }), Some(link)) =
+            (offer, inputs.links.get(slot))
+        else {
+            return false;
+        };
+        let least = self.stripes[stripe].feasibility_distance.unwrap_or(old.distance);
+        hops < old.hops + 2 || distance < least.saturating_add(link.delay)
     }
 }
 

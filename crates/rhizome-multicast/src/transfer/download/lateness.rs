@@ -1,14 +1,14 @@
 //! When to request a generation from another peer.
 //!
-//! **A request times out [`SHORT`] after its generation is due, or [`PATIENCE`] after while the sender
-//! has an excuse, not counting the delays that the node has measured.**
+//! **A request times out a [`short`] time after its generation is due, or three times that after while the
+//! sender has an excuse, not counting the delays that the node has measured.**
 //!
 //! The usual excuse is that the sender is still waiting for the generation itself. When a relay stalls,
 //! its whole subtree is late together. Only its children can tell that the relay has no excuse, so they time
 //! out first, and the rest are served without asking elsewhere.
 //!
 //! A request moves once another peer should be quicker than waiting. After the timeout, waiting is
-//! forecast to take a round trip, [`SHORT`], and twice the time that the generation is overdue.
+//! forecast to take a round trip, the short time, and twice the time that the generation is overdue.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use rhizome_link::Time;
 use super::request::{Kind, Pending, Request, SenderRecord};
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
-use crate::time::LIVE_FOR;
+use crate::time::{LIVE_FOR, ms};
 use crate::transfer::view::{SHORT, TAIL, View};
 
 /// Time for the relays further up the tree to notice a stall and to repair it.
@@ -59,15 +59,24 @@ impl<B: Backend> Lateness<'_, B> {
         if self.is_held_back() {
             return None;
         }
-        let delays = self.slowdown() + self.queueing();
+        let is_suspect =
+            view.scores.is_suspect(neighbour.id) && neighbour.id != view.block.producer();
+        if is_suspect
+            && !self.request.kind.is_pull()
+            && !pending.sent_by.contains(self.request.sender)
+        {
+            return Some((ms(view.scores.penalty(neighbour.id)), Delay::Late));
+        }
+        let (delays, short) = (self.slowdown() + queueing(neighbour), short(view, neighbour));
         let due = pending.due(view, generation) + delays;
         let is_at_fault =
-            view.is_live() && view.now > due.max(self.excused_until() + delays) + SHORT;
+            view.is_live() && view.now > due.max(self.excused_until() + delays) + short;
         if !is_at_fault && view.now <= due + self.patience() {
             return self.repair_time().map(|remaining| (remaining, Delay::Repair));
         }
         let delay = if is_at_fault && sender.served == 0 { Delay::Withheld } else { Delay::Late };
-        Some((neighbour.link.rtt + SHORT + (view.now - due) * 2, delay))
+        let wait = if is_at_fault { SHORT } else { short };
+        Some((neighbour.link.rtt + wait + (view.now - due) * 2, delay))
     }
 
     /// Whether this node's own downlink holds the sender back, so that asking another would not help.
@@ -97,13 +106,6 @@ impl<B: Backend> Lateness<'_, B> {
         }
     }
 
-    /// How long the sender's pieces may wait in queues on their way: twice the excess of its smoothed
-    /// round trip over the least.
-    fn queueing(&self) -> Duration {
-        let link = &self.neighbour.link;
-        (link.rtt.saturating_sub(link.min_rtt) * 2).min(MAX_QUEUEING)
-    }
-
     /// A sender is excused until it reports having most of the generation, and again once half has come.
     /// A backlog on its uplink excuses one that has delivered before. Nothing excuses one that reports no
     /// generation at all while this node has several.
@@ -123,17 +125,22 @@ impl<B: Backend> Lateness<'_, B> {
     /// How long an excuse lasts. Silence ends it, and the tail has time for only [one
     /// try](View::time_for_a_try) with each sender. A relay acts before the nodes that wait for it do.
     fn patience(&self) -> Duration {
-        let view = self.view;
+        let &Lateness { view, generation, pending, request, neighbour, .. } = self;
+        let is_coming =
+            pending.claimed_at != Time::MAX || view.block.generation(generation).is_half_full();
+        let short = if is_coming { SHORT } else { short(view, neighbour) };
         if !view.is_live() {
             if view.block.lacking() <= TAIL { PATIENCE } else { CATCH_UP }
-        } else if view.is_out(self.request.sender) {
-            SHORT
-        } else if view.is_in_tail() {
-            PATIENCE.min(view.time_for_a_try(self.neighbour.link.rtt))
-        } else if view.peers.requested_by(self.generation).is_empty() {
-            PATIENCE
+        } else if view.is_out(request.sender) {
+            short
         } else {
-            PATIENCE - SHORT
+            let is_awaited = !view.peers.requested_by(generation).is_empty();
+            let patience = short * if is_awaited { 2 } else { 3 };
+            if view.is_in_tail() {
+                patience.min(view.time_for_a_try(neighbour.link.rtt))
+            } else {
+                patience
+            }
         }
     }
 
@@ -147,4 +154,19 @@ impl<B: Backend> Lateness<'_, B> {
         // Where delays wander, a peer that is only a little nearer often loses the race with the repair.
         is_short.then(|| last.at + neighbour.link.rtt - (view.now + view.wander / 2))
     }
+}
+
+/// How long a sender's pieces may wait in queues on their way: twice the excess of its smoothed
+/// round trip over the least.
+pub(super) fn queueing(sender: &Neighbour) -> Duration {
+    (sender.link.rtt.saturating_sub(sender.link.min_rtt) * 2).min(MAX_QUEUEING)
+}
+
+/// Time for so many rounds of feedback that all are lost less than once in a hundred times, up to [`SHORT`].
+pub(super) fn short<B: Backend>(view: &View<'_, B>, sender: &Neighbour) -> Duration {
+    if !view.is_live() || sender.has_outages(view.now) {
+        return SHORT;
+    }
+    let loss = sender.link.loss_in.max(sender.link.loss_out).min(0.5);
+    ms(view.tuning.feedback_ms * 0.01f32.log(loss).max(1.0)).min(SHORT)
 }

@@ -17,13 +17,14 @@
 mod feedback_timers;
 mod lag;
 mod lateness;
+mod owed;
 mod request;
 mod source;
 
 use std::ops::Range;
 use std::time::Duration;
 
-use rhizome_link::{Pacer, Time};
+use rhizome_link::{Pacer, PeerId, Time};
 use rhizome_trace::{Event, Way};
 use rhizome_wire::wire::{Advertised, STRIPES, piece_wire_bytes};
 
@@ -31,6 +32,7 @@ use self::feedback_timers::FeedbackTimers;
 pub(super) use self::feedback_timers::Repeats;
 use self::lag::Lags;
 use self::lateness::{Delay, Lateness, PATIENCE};
+use self::owed::{Claims, has_to_send};
 use self::request::{Kind, Pending, Request, SenderRecord};
 use self::source::{Source, best_source};
 use super::assembly::Completion;
@@ -79,6 +81,9 @@ pub(super) struct Download {
     deferred_at: Time,
     senders: PerSlot<SenderRecord>,
     lags: Lags,
+    claims: Claims,
+    /// What the senders' ledgers have yet to learn.
+    conduct: Vec<(PeerId, Observation)>,
     feedback: FeedbackTimers,
 }
 
@@ -92,6 +97,8 @@ impl Download {
             deferred_at: Time::ZERO,
             senders: PerSlot::default(),
             lags: Lags::default(),
+            claims: Claims::default(),
+            conduct: Vec::new(),
             feedback: FeedbackTimers::default(),
         }
     }
@@ -112,19 +119,24 @@ impl Download {
         self.senders[slot].requested > 0
     }
 
-    /// What a peer's score should learn from the block.
-    ///
-    /// A relay that is far behind its socket sends nothing, as a withholder does. So a node that was short
-    /// of CPU itself, and got the block all the same, keeps such a peer out of its trees but keeps the link.
-    pub fn conduct<B: Backend>(&self, view: &View<'_, B>, slot: Slot) -> Observation {
-        let block_came = view.block.lacking() == 0;
-        let is_crowded = block_came && view.block.starved_for() > SHORT / 2;
-        let is_avoided =
-            view.neighbours.get(slot).is_some_and(|peer| view.scores.is_half_spent(peer.id));
-        match self.senders[slot].conduct(view.peers.has_half(slot), block_came) {
-            Observation::Withheld(share) if is_crowded && is_avoided => Observation::Late(share),
-            conduct => conduct,
-        }
+    /// What senders have done with this node's requests since the last call.
+    pub fn poll_conduct<B: Backend>(&mut self, view: &View<'_, B>) -> Vec<(PeerId, Observation)> {
+        self.review_claims(view);
+        std::mem::take(&mut self.conduct)
+    }
+
+    fn review_claims<B: Backend>(&mut self, view: &View<'_, B>) {
+        let strike = |sender: &Neighbour| self.conduct.push((sender.id, Observation::Withheld));
+        self.claims.review(view, &self.generations, strike);
+    }
+
+    fn observe<B: Backend>(&mut self, view: &View<'_, B>, slot: Slot, observation: Observation) {
+        let sender = view.neighbours.get(slot).filter(|_| view.is_live());
+        // The producer is late with second copies on purpose.
+        let counts = |id| observation == Observation::Served || id != view.block.producer();
+        self.conduct.extend(
+            sender.filter(|sender| counts(sender.id)).map(|sender| (sender.id, observation)),
+        );
     }
 
     pub fn understatements(&self) -> Slots<u16> {
@@ -154,11 +166,13 @@ impl Download {
         for pending in &mut self.generations {
             pending.request.take_if(|request| request.sender == slot);
             pending.late.remove(slot);
+            pending.sent_by.remove(slot);
             pending.asked.remove(slot);
             pending.hedges.remove(slot);
         }
         self.senders[slot] = SenderRecord::default();
         self.lags.forget(slot);
+        self.claims.forget(slot);
         self.feedback.leave(slot);
     }
 
@@ -232,6 +246,7 @@ impl Download {
             self.generations[generation].answer_due = view.now + view.rtt(slot);
         }
         self.senders[slot].useful += 1;
+        self.generations[generation].sent_by.insert(slot);
         self.generations[generation].arrivals.get_or_insert((view.now, slot)).1 = slot;
     }
 
@@ -278,8 +293,12 @@ impl Download {
             if view.wants(generation) != wanted {
                 self.feedback.hurry(view.now, request.sender, Repeats::Once);
             }
-            if request.sender == slot && view.peers.has_most(slot, generation) {
-                pending.claimed_at = pending.claimed_at.min(view.now);
+            if request.sender == slot
+                && pending.claimed_at == Time::MAX
+                && has_to_send(view, slot, generation)
+            {
+                pending.claimed_at = view.now;
+                self.claims.watch(view, generation, request);
             }
         }
         let report = view.peers.report(slot, generation);
@@ -294,6 +313,7 @@ impl Download {
     /// block would fill their windows with the same generations, and leave a holder only copies to send.
     pub fn review<B: Backend>(&mut self, view: &View<'_, B>, review: &mut Review<'_>) {
         debug_assert!(self.is_consistent(view));
+        self.review_claims(view);
         let is_shared = self.is_shared(view);
         let has_part = || (self.first..self.first + self.part).all(|it| view.block.is_complete(it));
         if review.is_second_turn && !(is_shared && has_part()) {
@@ -416,7 +436,7 @@ impl Download {
             self.pull(view, generation, source, false, review);
             review.counters.nearby_top_ups += 1;
         } else {
-            self.replace(view, generation, request, source, delay, review);
+            self.replace(view, generation, request, source, review);
         }
     }
 
@@ -438,7 +458,6 @@ impl Download {
         generation: usize,
         old: Request,
         source: Source,
-        delay: Delay,
         review: &mut Review<'_>,
     ) {
         // Once time is short the old request stands beside the new one, although both may then deliver.
@@ -452,9 +471,11 @@ impl Download {
         }
 
         let stalled = !view.block.generation(generation).is_half_full();
+        if stalled {
+            self.observe(view, old.sender, Observation::Late);
+        }
         let sender = &mut self.senders[old.sender];
         sender.stalls += usize::from(stalled);
-        sender.withheld += usize::from(delay == Delay::Withheld);
         review.counters.stalls += 1;
 
         // A brief outage is no reason to leave a parent, since the next would have outages too.
@@ -518,6 +539,7 @@ impl Download {
                 Some(Kind::Pull { .. }) => Way::Pull,
             };
             let (height, generation) = (view.block.id().height, generation as u16);
+            self.observe(view, slot, Observation::Served);
             let took_ms = (view.now - first_at).as_millis() as u32;
             view.trace.record(
                 view.now,
@@ -543,12 +565,16 @@ impl Download {
         if let Some(old) = self.generations[generation].request {
             self.feedback.hurry(now, old.sender, Repeats::Once);
         }
-        self.set(generation, Some(Request { sender: to, at: now, kind }));
+        let request = Request { sender: to, at: now, kind };
+        self.set(generation, Some(request));
         if kind != Kind::Parent {
             self.generations[generation].answer_due = now + view.rtt(to);
         }
-        self.generations[generation].claimed_at =
-            if view.peers.has_most(to, generation) { now } else { Time::MAX };
+        self.generations[generation].claimed_at = Time::MAX;
+        if has_to_send(view, to, generation) {
+            self.generations[generation].claimed_at = now;
+            self.claims.watch(view, generation, request);
+        }
         self.feedback.hurry(now, to, Repeats::Twice);
     }
 

@@ -1,10 +1,8 @@
 //! The records of a download: whom each generation is requested from, and how each peer has done.
 
-use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::Time;
 
 use crate::backend::Backend;
-use crate::score::Observation;
 use crate::slot::{Slot, SlotSet};
 use crate::transfer::view::View;
 
@@ -41,6 +39,8 @@ pub(super) struct Pending {
     pub hedges: SlotSet,
     /// Every peer that the generation has been requested from.
     pub asked: SlotSet,
+    /// The peers that have sent useful pieces of the generation.
+    pub sent_by: SlotSet,
     /// The peers that were late with the generation.
     pub late: SlotSet,
     /// When the generation should be here, judging by when peers had it. `Time::MAX` until a peer
@@ -60,6 +60,7 @@ impl Default for Pending {
             request: None,
             hedges: SlotSet::default(),
             asked: SlotSet::default(),
+            sent_by: SlotSet::default(),
             late: SlotSet::default(),
             reported_due: Time::MAX,
             answer_due: Time::ZERO,
@@ -100,46 +101,11 @@ pub(super) struct SenderRecord {
     pub served: usize,
     /// Generations that were requested elsewhere because the peer was late with them.
     pub stalls: usize,
-    /// Requests that timed out while the peer delivered nothing, and reported either having the
-    /// generation or having none at all.
-    pub withheld: usize,
 }
 
 impl SenderRecord {
-    /// Whether the peer has withheld more generations than bad luck explains.
-    pub fn withholds(&self) -> bool {
-        self.withheld > self.excused()
-    }
-
     /// Whether the peer has been late more often than it has served.
     pub fn fails(&self) -> bool {
         self.stalls > self.served
-    }
-
-    /// How many failures are put down to bad luck: one, plus one for each generation that the peer
-    /// completed, plus one for each generation's worth of useful pieces.
-    fn excused(&self) -> usize {
-        1 + self.served + self.useful.div_ceil(GENERATION_PIECES)
-    }
-
-    /// What the peer's score should learn from the block. `has_half` is whether the peer reports
-    /// having half of the block, and `block_came` whether this node got enough of the block.
-    pub fn conduct(&self, has_half: bool, block_came: bool) -> Observation {
-        let &SenderRecord { stalls, served, withheld, .. } = self;
-        if !self.fails() {
-            return if served > 0 { Observation::Served } else { Observation::Untried };
-        }
-        // An honest relay that was itself kept waiting gets the block elsewhere, and says so.
-        let hides_ranks = block_came && !has_half;
-        let kept = if hides_ranks { stalls } else { withheld };
-        let excused = self.excused();
-        if kept > excused {
-            Observation::Withheld(kept as f32 / (kept + excused) as f32)
-        } else if block_came {
-            Observation::Late(stalls as f32 / (stalls + served) as f32)
-        } else {
-            // Nobody else could send the block either, so the fault may be the producer's.
-            Observation::Untried
-        }
     }
 }

@@ -58,7 +58,7 @@ fn source<B: Backend>(
     let least = if pending.request.is_some() { pieces / 2 } else { 0 };
     let helps = report.has_manifest() && report.rank() >= (state.rank() + 1).clamp(least, pieces);
     let most_pulls = match sender.served {
-        _ if sender.withholds() && !is_producer => 1,
+        0 if view.scores.is_suspect(neighbour.id) && !is_producer => 1,
         0 => PULLS_ON_TRIAL,
         _ => MAX_PULLS,
     };
