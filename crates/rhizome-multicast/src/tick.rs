@@ -8,16 +8,17 @@
 
 use std::time::Duration;
 
+use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::Time;
 
 /// `journal/beat.md` has what other lengths gain and cost.
-const PERIOD: Duration = Duration::from_millis(4);
+pub(crate) const PERIOD: Duration = Duration::from_millis(4);
 /// A tick is at most the time that the line needs for so many bytes, which the smallest socket buffer holds.
 const MOST_BYTES: u64 = 240_000;
-/// A flow has no tick before so many pieces have come or gone, so a small block never waits.
-const LEAST_PIECES: usize = 256;
-/// A flow ends with a pause of this length.
-const PAUSE: Duration = Duration::from_millis(50);
+/// A flow has no tick until a whole generation has come and gone, so the smallest blocks never wait.
+const LEAST_PIECES: usize = 2 * GENERATION_PIECES;
+/// A flow ends after so many ticks without a piece. More would wake the driver more often than datagrams do.
+const EMPTY_TICKS: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Tick {
@@ -35,7 +36,7 @@ impl Tick {
 
     /// Sets the next tick, in a turn that began at `now`. The line has this rate.
     pub fn begin_turn(&mut self, now: Time, is_ending: bool, bits_per_s: u64) {
-        if now - self.flowed_at > PAUSE {
+        if now - self.flowed_at > PERIOD * EMPTY_TICKS {
             self.pieces = 0;
         }
         let period = period(bits_per_s) / if is_ending { 2 } else { 1 };
@@ -77,10 +78,10 @@ mod tests {
             tick.begin_turn(at(ms), is_ending, mbit * 1_000_000);
             (tick.next() - at(ms)).as_micros()
         };
-        assert_eq!(sleeps_us(255, 0, false, 300), 0);
-        assert_eq!(sleeps_us(256, 50, false, 300), 4000);
-        assert_eq!(sleeps_us(256, 51, false, 300), 0);
-        assert_eq!(sleeps_us(256, 0, true, 300), 2000);
-        assert_eq!(sleeps_us(256, 0, false, 1000), 1920);
+        assert_eq!(sleeps_us(63, 0, false, 300), 0);
+        assert_eq!(sleeps_us(64, 16, false, 300), 4000);
+        assert_eq!(sleeps_us(64, 17, false, 300), 0);
+        assert_eq!(sleeps_us(64, 0, true, 300), 2000);
+        assert_eq!(sleeps_us(64, 0, false, 1000), 1920);
     }
 }

@@ -7,6 +7,7 @@ use rhizome_link::Time;
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::Binding;
 
+use super::MAX_UNVERIFIED;
 use super::backlog::Backlog;
 use crate::backend::Backend;
 use crate::job::{BlockId, Origin};
@@ -18,10 +19,7 @@ const MAX_PIECES: usize = 1024;
 const MAX_EARLY_FRAMES: usize = 256;
 /// How long a piece waits for its manifest, or a frame for its header.
 const MAX_WAIT: Duration = Duration::from_secs(1);
-/// How long pieces that nobody waits for may sit unverified, to share a batch with others.
-const LAZY_FOR: Duration = Duration::from_millis(25);
-/// Pieces that nobody waits for are verified before [`LAZY_FOR`] once they would fill this many
-/// batches.
+/// Pieces that nobody waits for are verified at once if they would fill this many batches.
 const LAZY_BATCHES: usize = 4;
 
 pub struct Unverified<B: Backend> {
@@ -75,12 +73,14 @@ impl<B: Backend> Inbox<B> {
         let Some(arrived) = self.ready.first_arrived() else { return Time::MAX };
         let is_urgent = self.ready.is_urgent();
         let enough = if is_urgent { batch } else { LAZY_BATCHES * batch };
+        // Half of the time until a verdict is overdue may go on waiting to share a batch.
+        let latest = arrived + MAX_UNVERIFIED / 2;
         if self.ready.len() >= enough {
             Time::ZERO
         } else if is_urgent {
-            run_end.min(arrived + LAZY_FOR)
+            run_end.min(latest)
         } else {
-            arrived + LAZY_FOR
+            latest
         }
     }
 
@@ -164,6 +164,7 @@ mod tests {
     use crate::backend::Ristretto;
 
     const BATCH: usize = 5;
+    const LAZY_FOR: Duration = Duration::from_millis(25);
 
     fn ms(ms: u64) -> Time {
         Time::ZERO + Duration::from_millis(ms)
