@@ -12,6 +12,8 @@
 //! - A sentry keeps part of its ration of forwards for each hidden producer.
 //! - A public member's request is forwarded only to the address of a link, so it cannot be aimed at a third party.
 
+pub mod votes;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -28,8 +30,12 @@ use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::QUESTIONS;
 use crate::uplink::Uplink;
 
-/// The longest direct datagram. A frame with one inside fits the smallest MTU.
+/// The longest direct datagram with a frame. A frame with one inside fits the smallest MTU.
 const MAX_DIRECT_LEN: usize = 1024;
+/// The longest with a packet of the [`votes`], which fills an IPv6 packet of the smallest MTU.
+const MAX_VOTES_LEN: usize = 1232;
+/// The first byte of such a packet. No frame starts with it.
+const VOTE_PACKET: u8 = 0x0f;
 /// The most datagrams that wait for the socket. More are dropped, as the network might have.
 const MAX_QUEUED: usize = 512;
 /// How many requests a sentry forwards in a second for one hidden producer, whatever the others send. That
@@ -103,6 +109,16 @@ pub struct Direct {
 }
 
 impl Direct {
+    /// Whether `frame` is a packet of the [`votes`], which ration it themselves.
+    pub fn is_for_votes(&self) -> bool {
+        self.frame.first() == Some(&VOTE_PACKET)
+    }
+
+    /// Whether a packet of the votes may have been seen before.
+    fn may_be_replayed(&self) -> bool {
+        matches!(self.path, ReplyPath::None)
+    }
+
     fn of_reply(from: PeerId, frame: Vec<u8>) -> Option<Direct> {
         let parsed = Frame::parse(&frame).ok()?;
         let may_reply = parsed.is_answer() || matches!(parsed, Frame::Message(_));
@@ -119,6 +135,8 @@ struct Correspondent {
     line_tried: Option<Time>,
     /// The member's authentic requests.
     seen: Seen,
+    /// Those of its votes, whose bursts would push the others out.
+    seen_votes: Seen,
     messages: Budget,
     /// A member sends at most 23 polls a second.
     polls: Budget,
@@ -148,6 +166,7 @@ impl Default for Correspondent {
             line: 0,
             line_tried: None,
             seen: Seen::default(),
+            seen_votes: Seen::default(),
             messages: Budget::per_second(500, 200),
             polls: Budget::per_second(32, 32),
             questions: Budget::per_second(QUESTIONS, QUESTIONS),
@@ -291,7 +310,7 @@ impl Messages {
         let turn = &mut self.correspondents.entry(to).or_default().turn;
         *turn = turn.wrapping_add(1);
         if let Some(neighbour) = public.clone().nth(*turn % public.count().max(1))
-            && let Some(request) = self.seal_request(to, frame, config)
+            && let Some(request) = self.seal(to, &frame.to_vec(), config)
         {
             self.correspondents.entry(to).or_default().entrusted.push(&request);
             uplink.queue_control(neighbour, &Frame::Forward(&request));
@@ -342,12 +361,17 @@ impl Messages {
     ) -> Option<Direct> {
         let roster = &config.roster;
         let is_public = roster.standing(around.me) == Standing::Public;
-        let taken = match roster.find(&PublicKey(head.to)).filter(|_| is_public) {
-            _ if datagram.len() > MAX_DIRECT_LEN => Err(Dropped::Malformed),
+        let is_linked = |key| roster.find(&key).and_then(|id| around.neighbours.slot_of(id));
+        let hears = |&to: &PeerId| {
+            is_public || (to == around.me && is_linked(PublicKey(head.from)).is_some())
+        };
+        let taken = match roster.find(&PublicKey(head.to)).filter(hears) {
+            _ if datagram.len() > MAX_VOTES_LEN => Err(Dropped::Malformed),
             None => Err(Dropped::Stranger),
             Some(to) if to == around.me => {
                 self.take(now, (source.into(), head, datagram), config, around).map(Some)
             }
+            Some(_) if datagram.len() > MAX_DIRECT_LEN => Err(Dropped::Malformed),
             Some(to) => {
                 let asker = around.neighbours.slot_of(to).and(self.correspondents.get_mut(&to));
                 if asker.is_some_and(|asker| asker.forwarded.redeem(head)) {
@@ -380,6 +404,14 @@ impl Messages {
         let (ticket, room) = (DirectHead::ticket(datagram), bytes.len());
         let path = ReplyPath::Direct { route, ticket, room };
         let sender = self.correspondents.entry(id).or_default();
+        if bytes.first() == Some(&VOTE_PACKET) {
+            let path = if sender.seen_votes.insert(head.number) { path } else { ReplyPath::None };
+            return Ok(Direct { from: id, path, frame: bytes });
+        } else if config.roster.standing(around.me) != Standing::Public {
+            return Err(Dropped::Stranger);
+        } else if datagram.len() > MAX_DIRECT_LEN {
+            return Err(Dropped::Malformed);
+        }
         let ration = match Frame::parse(&bytes).map_err(|_| Dropped::Malformed)? {
             Frame::Message(_) if config.roster.member(id).producer => &mut sender.messages,
             Frame::Poll(_) => &mut sender.polls,
@@ -472,16 +504,16 @@ impl Messages {
 
     /// A request that goes straight to the member.
     fn request(&mut self, to: PeerId, frame: &Frame<'_>, config: &Config) -> Option<Vec<u8>> {
-        let request = self.seal_request(to, frame, config)?;
+        let request = self.seal(to, &frame.to_vec(), config)?;
         self.correspondents.get_mut(&to)?.asked.push(&request);
         Some(request)
     }
 
-    fn seal_request(&mut self, to: PeerId, frame: &Frame<'_>, config: &Config) -> Option<Vec<u8>> {
+    fn seal(&mut self, to: PeerId, payload: &[u8], config: &Config) -> Option<Vec<u8>> {
         self.number += 1;
         let (addressee, from) = (config.roster.member(to).key.0, config.identity.key().0);
         let head = DirectHead { is_reply: false, to: addressee, from, number: self.number };
-        Some(self.key(to, config)?.seal(head, &frame.to_vec()))
+        Some(self.key(to, config)?.seal(head, payload))
     }
 
     /// The key is derived once for each member, so forged datagrams cost no curve arithmetic beyond that.

@@ -1,5 +1,7 @@
 //! The half of a node that moves pieces, as one state machine.
 
+mod votes;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ use crate::event::{Event, Recovered, ReplyPath};
 use crate::intake::{Fate, Intake, Listing};
 use crate::job::{BlockId, Task};
 use crate::messages::Messages;
+use crate::messages::votes::Votes;
 use crate::neighbourhood::Neighbourhood;
 use crate::output::Output;
 use crate::run_buffer;
@@ -41,6 +44,7 @@ pub struct Multicast<B: Backend> {
     pub transfers: Transfers<B>,
     pub intake: Intake<B>,
     pub messages: Messages,
+    pub votes: Votes,
     pub out: Output<B>,
     pub sampler: Sampler,
     /// For coding coefficients and for breaking ties. Nothing is lost if it can be predicted.
@@ -63,6 +67,7 @@ impl<B: Backend> Multicast<B> {
         seed: [u8; 32],
     ) -> Result<Self, ConfigError> {
         let (me, roster, tuning) = (config.validate()?, &config.roster, config.tuning);
+        let votes = Votes::new(now, &seed);
         let mut secret_rng = StdRng::from_seed(seed);
         let mut rng = SmallRng::from_rng(&mut secret_rng);
         let congestion = Congestion::new(config.uplink_mbit, config.downlink_mbit, recovered.rates);
@@ -89,6 +94,7 @@ impl<B: Backend> Multicast<B> {
             around,
             transfers: Transfers::default(),
             messages: Messages::default(),
+            votes,
             out,
             sampler: Sampler::default(),
             rng,
@@ -164,7 +170,7 @@ impl<B: Backend> Multicast<B> {
 
     /// When the next timer, check or send is due.
     pub fn poll_timeout(&self) -> Time {
-        let timers = self.overlay.poll_timeout().min(self.out.timers.next());
+        let timers = self.overlay.poll_timeout().min(self.out.timers.next()).min(self.votes_at());
         let timers = timers.min(self.around.congestion.poll_timeout()).min(self.padding_at());
         match self.transfers.iter().map(Transfer::poll_timeout).min() {
             Some(feedback) => (timers.min(feedback))
@@ -270,6 +276,7 @@ impl<B: Backend> Multicast<B> {
             let is_expendable = rhizome_link::is_direct_reply(out);
             Some(Sending { is_expendable, ..Sending::single(route, out.len()) })
         });
+        let next = next.or_else(|| self.poll_votes(now, out));
         let Some(sending) = next else { return self.poll_padding(now, out) };
         let headers = out.len() / sending.segment_size * ip_overhead(sending.route.remote);
         self.out.uplink.record_sent(now, out.len() + headers);

@@ -51,6 +51,7 @@ pub mod sans_io;
 mod store;
 mod succession;
 mod token;
+mod votes;
 
 #[cfg(all(fuzzing, feature = "http"))]
 pub use api::fuzz::check as fuzz_api;
@@ -66,6 +67,7 @@ pub use layout::{LaidOutNode, Layout, LayoutError, NodePlan, write_key_file};
 pub use membership::ReloadOptions;
 pub use node::{Deliveries, Node};
 pub use prometheus_client;
+pub use rhizome_mesh::votes::{MAX_COMMITTEE, MAX_VOTE_LEN, Topic, Vote, VoteError};
 pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, ChangeKind, Edit, EpochStatus, Equivocation,
     EvidenceError, Genesis, Header, Height, Identity, Judge, Member, MemberAddress, MemberChange,
@@ -74,8 +76,8 @@ pub use rhizome_mesh::{
 };
 pub use rhizome_trace::Trace;
 pub use rhizome_transport::{
-    CutOffPeer, DEFAULT_PORT, FetchError, NotReady, Peers, PublishError, Published, Reloaded,
-    SmallBuffers, Status, Stopped, UnreachableMembers, WitnessAddress,
+    CutOffPeer, DEFAULT_PORT, FetchError, Missed, NotReady, Peers, PublishError, Published,
+    Reloaded, SmallBuffers, Status, Stopped, Subscription, UnreachableMembers, WitnessAddress,
 };
 pub use roster_file::RosterSource;
 #[cfg(all(fuzzing, not(test)))]

@@ -27,6 +27,7 @@ mod runtime;
 pub mod sans_io;
 mod status;
 mod transport;
+mod votes;
 
 pub use config::{DEFAULT_PORT, TransportConfig, own_entry};
 pub use error::{
@@ -36,6 +37,7 @@ pub use host::{Holdings, Host, Mesh};
 pub use memory::{Archive, Event, Events, Memory};
 pub use prometheus_client;
 pub use reloaded::Reloaded;
+pub use rhizome_mesh::votes::{MAX_COMMITTEE, MAX_VOTE_LEN, Topic, Vote, VoteError};
 pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, ChangeKind, Edit, EpochStatus, Equivocation,
     EvidenceError, Genesis, Header, Height, Identity, Judge, Member, MemberAddress, MemberChange,
@@ -48,3 +50,4 @@ pub use runtime::{Bound, Closed, Driver, Queue, Remote, UnreachableMembers};
 pub use sans_io::{Publish, Published};
 pub use status::{CutOffPeer, Peers, Status, WitnessAddress};
 pub use transport::Transport;
+pub use votes::{Missed, Subscription};

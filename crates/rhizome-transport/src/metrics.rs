@@ -16,6 +16,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::{MetricType, TypedMetric};
 use prometheus_client::registry::Registry;
 use rhizome_link::Dropped;
+use rhizome_mesh::votes::VoteCounters;
 use rhizome_mesh::{Counters, PeerStatus};
 use rhizome_net::{DropMeter, SocketCounters};
 
@@ -55,6 +56,7 @@ struct Snapshot {
     status: Status,
     peers: Peers,
     mesh: Counters,
+    votes: VoteCounters,
     links: rhizome_link::Counters,
     socket: SocketCounters,
     socket_drops: Arc<DropMeter>,
@@ -72,6 +74,7 @@ impl Snapshot {
             status: Status::of(driver),
             peers: Peers::of(driver),
             mesh: driver.mesh.counters().clone(),
+            votes: driver.mesh.vote_counters(),
             links: *driver.mesh.overlay().counters(),
             socket: socket.counters(),
             socket_drops: Arc::clone(socket.drops()),
@@ -91,6 +94,7 @@ impl Collector for Snapshot {
         self.blocks(page)?;
         self.witnesses(page)?;
         self.protocol(page)?;
+        self.votes(page)?;
         self.transport(page)?;
         self.queues(page)?;
         self.neighbours(page)
@@ -225,6 +229,15 @@ impl Snapshot {
             producer_faults: "Generations and blocks that did not decode to what their producer signed.",
         } except innovative_bytes, surplus_bytes, manifest_bytes, control_bytes);
         Ok(())
+    }
+
+    fn votes(&self, page: &mut Page) -> fmt::Result {
+        let VoteCounters { sent, confirmed, received, datagrams, bytes } = self.votes;
+        page.counter("messages_sent", "Votes and other messages that the node has taken on, once for each addressee.", sent)?;
+        page.counter("messages_confirmed", "Those whose addressee has said that they arrived.", confirmed)?;
+        page.counter("messages_received", "Messages that have arrived, whether or not their topic had a reader.", received)?;
+        page.counter("message_datagrams", "Datagrams sent for messages, those that the node relays included.", datagrams)?;
+        page.counter("message_bytes", "The IP bytes of those datagrams.", bytes)
     }
 
     fn transport(&self, page: &mut Page) -> fmt::Result {

@@ -1,5 +1,7 @@
 //! Takes each frame to the component that it concerns.
 
+mod votes;
+
 use std::borrow::Cow;
 
 use bytes::Bytes;
@@ -65,9 +67,11 @@ impl<B: Backend> Mesh<B> {
         incoming.map(|incoming| (incoming.peer, incoming.number, incoming.payload))
     }
 
-    fn handle_direct(&mut self, now: Time, Direct { from, path, frame }: Direct) {
-        if let Ok(frame) = Frame::parse(&frame) {
-            self.handle_members_frame(now, (from, path), frame);
+    fn handle_direct(&mut self, now: Time, direct: Direct) {
+        if direct.is_for_votes() {
+            self.multicast.with_votes(|votes, node| votes.handle_direct(now, &direct, node));
+        } else if let Ok(frame) = Frame::parse(&direct.frame) {
+            self.handle_members_frame(now, (direct.from, direct.path), frame);
         }
     }
 

@@ -22,6 +22,7 @@ use super::mailbox::Mailbox;
 use super::network::Network;
 use crate::reloaded::Succession;
 use crate::sans_io::{Dispatcher, Environment, Outcome, Repeat, Vitals};
+use crate::votes::Readers;
 use crate::{Host, Mesh, NotReady, Publish, PublishError, ReloadError, own_entry};
 
 type Reply = oneshot::Sender<Result<Outcome, PublishError>>;
@@ -41,6 +42,7 @@ pub struct Driver<H: Host> {
     arrivals: Arrivals,
     dispatcher: Dispatcher<Reply>,
     fetching: Fetching,
+    pub(crate) readers: Readers,
     /// Room for the datagrams that are being sent.
     out: Vec<u8>,
 }
@@ -106,6 +108,7 @@ impl<H: Host> Driver<H> {
             arrivals: Arrivals::default(),
             dispatcher: Dispatcher::default(),
             fetching: Fetching::default(),
+            readers: Readers::default(),
             out: Vec::new(),
         }
     }
@@ -182,6 +185,9 @@ impl<H: Host> Driver<H> {
                     Message::Call(call) => call(&mut self),
                     Message::Stop => return,
                 }
+            }
+            while let Some(vote) = self.mesh.poll_vote() {
+                self.readers.hand_out(&vote);
             }
 
             let (dispatcher, mut real) = self.split();

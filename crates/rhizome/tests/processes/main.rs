@@ -25,6 +25,7 @@ mod hosts;
 mod http;
 mod limits;
 mod membership;
+mod messages;
 mod monitoring;
 mod network;
 mod openapi;

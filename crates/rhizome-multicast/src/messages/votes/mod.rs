@@ -1,0 +1,414 @@
+//! Votes, and a consensus's other messages, from any member to any other.
+//!
+//! They travel in [direct datagrams](crate::messages), which need no link. `docs/votes.md` has the rules.
+//!
+//! Invariants:
+//! - A vote is delivered at most once, and no clock of the day or disk has a part in that.
+//! - Until a vote is sent or a packet arrives, this keeps nothing, sets no timer and sends nothing.
+
+#[cfg(any(test, fuzzing))]
+pub mod fuzz;
+mod gauge;
+mod inbound;
+mod outbound;
+mod packet;
+mod ration;
+mod shards;
+#[cfg(test)]
+mod tests;
+mod vote;
+mod ways;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use rhizome_link::{Budget, DirectHead, Dropped, Pacer, PeerId, Route, Time, ip_overhead};
+use rhizome_overlay::PublicKey;
+
+use self::inbound::Inbound;
+use self::outbound::{Lane, Outbound};
+use self::packet::{Label, Packet, ShortKey};
+use self::ration::Ration;
+use self::shards::{Shape, Shards};
+pub use self::vote::{MAX_COMMITTEE, MAX_VOTE_LEN, Topic, Vote, VoteCounters, VoteError};
+pub use self::ways::Surroundings;
+use self::ways::{Way, Ways};
+use crate::event::ReplyPath;
+use crate::messages::Direct;
+
+const LANES: [Lane; 2] = [Lane::Small, Lane::Coded];
+/// The IP bytes of a part beside its shard.
+const PART_OVERHEAD: usize = 157;
+/// The most votes that wait for the driver, which takes them in every turn.
+const MAX_ARRIVED: usize = 4096;
+/// How often a node that seeks a member asks all public members for their neighbours, after a first few times.
+const CANVASS_EVERY: Duration = Duration::from_secs(3);
+/// The least time between those first few.
+const CANVASS_GAP: Duration = Duration::from_millis(200);
+/// How often a member that is reached through relays is tried straight again.
+const STRAIGHTEN_EVERY: Duration = Duration::from_secs(1);
+
+/// What this node keeps for one member that it exchanges votes with.
+struct Voter {
+    inbound: Inbound,
+    outbound: Outbound,
+    /// The way by which the member has answered.
+    way: Way,
+    /// The way by which its own packets come, and their answers go.
+    way_back: Way,
+    straighten_at: Time,
+    welcomes: Budget,
+    /// How often a sign of life may restart the search for it.
+    hurries: Budget,
+    /// Its entry in each lane's agenda, or [`Time::MAX`].
+    due: [Time; 2],
+}
+
+impl Voter {
+    /// Whether parts have just failed by these relays. Those may pass on hellos alone, so others get their chance first.
+    fn has_failed_by(&self, now: Time, way: Way) -> bool {
+        let is_newly_lost = self.outbound.is_lost(now) && !self.outbound.is_absent(now);
+        is_newly_lost && way == self.way && way != Way::Straight
+    }
+}
+
+pub struct Votes {
+    started: Time,
+    rng: StdRng,
+    voters: BTreeMap<PeerId, Voter>,
+    ways: Ways,
+    /// For each lane, who has something due and when. Hellos and receipts count as small.
+    agenda: [BTreeSet<(Time, PeerId)>; 2],
+    /// For votes to all, and to each single member.
+    rations: BTreeMap<Option<PeerId>, Ration>,
+    /// Each lane's share of the uplink.
+    shares: [Pacer; 2],
+    /// For packets that call for a reply or a relay, and that anyone could have replayed.
+    stale: Budget,
+    canvasses: Budget,
+    canvass_at: Time,
+    arrived: VecDeque<Vote>,
+    pub counters: VoteCounters,
+}
+
+impl Votes {
+    /// `seed` must be fresh and secret.
+    pub fn new(now: Time, seed: &[u8; 32]) -> Votes {
+        Votes {
+            started: now,
+            rng: StdRng::from_seed(blake3::derive_key("rhizome 1 votes", seed)),
+            voters: BTreeMap::new(),
+            ways: Ways::default(),
+            agenda: Default::default(),
+            rations: BTreeMap::new(),
+            shares: [Pacer::new(1, 1 << 28); 2],
+            stale: Budget::per_second(2000, 500),
+            canvasses: Budget::new(CANVASS_EVERY, 8),
+            canvass_at: Time::ZERO,
+            arrived: VecDeque::new(),
+            counters: VoteCounters::default(),
+        }
+    }
+
+    /// Takes on a vote for one member, or for all the others.
+    pub fn send(
+        &mut self,
+        now: Time,
+        to: Option<&PublicKey>,
+        (topic, data): (&Topic, &[u8]),
+        node: &Surroundings<'_>,
+    ) -> Result<(), VoteError> {
+        let shape = Shape::of(topic, data).ok_or(VoteError::TooLarge)?;
+        check_committee(node)?;
+        let to = to.map(|key| node.find(key.0)).transpose().or(Err(VoteError::UnknownMember))?;
+        let addressees = to.map_or_else(|| node.others(), |one| vec![one]);
+
+        // Small votes get half of the uplink and coded ones a quarter, so blocks always have the rest.
+        let (lane, divisor) = if shape.is_coded() { (Lane::Coded, 4) } else { (Lane::Small, 2) };
+        let bits_per_s = node.around.congestion.uplink_rate() / divisor;
+        let share = &mut self.shares[lane as usize];
+        share.set(now, bits_per_s, (2 * bits_per_s / 8) as usize);
+        let ration = self.rations.entry(to).or_insert_with(Ration::for_sending);
+        if share.available(now) < 0 || !ration.take(now, shape) {
+            return Err(VoteError::OverRation);
+        }
+        if to == Some(node.around.me) {
+            self.deliver(node.config.identity.key(), (topic.clone(), Bytes::copy_from_slice(data)));
+            return Ok(());
+        }
+        let parts = gauge::parts_for(shape.needed(), node.around.neighbours.mean_loss_out());
+        share.spend(now, addressees.len() * parts * (shape.shard_len() + PART_OVERHEAD));
+
+        let shards = Arc::new(Shards::new(shape, topic, data));
+        for peer in addressees {
+            self.counters.sent += 1;
+            self.voter(peer).outbound.push(now, Arc::clone(&shards));
+            self.schedule(now, peer);
+        }
+        Ok(())
+    }
+
+    /// Takes in a direct datagram that [is for the votes](Direct::is_for_votes).
+    pub fn handle_direct(&mut self, now: Time, direct: &Direct, node: &mut Surroundings<'_>) {
+        if let Err(reason) = self.handle_packet(now, direct, Way::Straight, node) {
+            node.messages.counters.count(reason);
+        }
+    }
+
+    pub fn poll_vote(&mut self) -> Option<Vote> {
+        self.arrived.pop_front()
+    }
+
+    /// When [`poll_transmit`](Self::poll_transmit) next has something, if the uplink has room.
+    pub fn poll_timeout(&self) -> Time {
+        let firsts = self.agenda.iter().filter_map(BTreeSet::first);
+        firsts.map(|&(at, _)| at).min().unwrap_or(Time::MAX)
+    }
+
+    /// The next datagram. Unless the uplink `has_room`, that is only a welcome or what this node relays.
+    pub fn poll_transmit(
+        &mut self,
+        now: Time,
+        has_room: bool,
+        node: &mut Surroundings<'_>,
+    ) -> Option<(Route, Vec<u8>)> {
+        loop {
+            if let Some((route, datagram)) = self.ways.poll_transmit() {
+                self.counters.datagrams += 1;
+                self.counters.bytes += (datagram.len() + ip_overhead(route.remote)) as u64;
+                return Some((route, datagram));
+            }
+            let is_due = |&lane: &Lane| {
+                has_room && self.agenda[lane as usize].first().is_some_and(|&(at, _)| at <= now)
+            };
+            let lane = LANES.into_iter().find(is_due)?;
+            let (_, peer) = self.agenda[lane as usize].pop_first()?;
+            self.voter(peer).due[lane as usize] = Time::MAX;
+            self.serve(now, peer, lane, node);
+            self.schedule(now, peer);
+        }
+    }
+
+    /// Whether any datagram may be waiting or planned.
+    #[inline]
+    pub fn has_work(&self) -> bool {
+        self.ways.has_queued() || self.agenda.iter().any(|lane| !lane.is_empty())
+    }
+
+    /// Sends a member the most pressing packet that is due in a lane.
+    fn serve(&mut self, now: Time, peer: PeerId, lane: Lane, node: &mut Surroundings<'_>) {
+        let Some(voter) = self.voters.get_mut(&peer) else { return };
+        let are_members = node.is_member(peer) && node.is_member(node.around.me);
+        voter.outbound.expire(if are_members { now } else { Time::MAX });
+        let (way, way_back) = (voter.way, voter.way_back);
+        let prior_loss = node.around.neighbours.mean_loss_out();
+
+        if let Some(receipts) = voter.inbound.poll_receipts(now) {
+            self.ways.send(now, (peer, way_back), &receipts.to_vec(), node);
+        } else if let Some(hello) = voter.outbound.poll_hello(now) {
+            let (hello, is_lost) = (hello.to_vec(), voter.outbound.is_lost(now));
+            if way_back != Way::Straight {
+                self.ways.send(now, (peer, way_back), &hello, node);
+            }
+            if is_lost || node.needs_relay(peer) {
+                self.ways.seek(now, peer, &hello, node);
+                if is_lost || (way_back == Way::Straight && !node.is_public(peer)) {
+                    self.canvass(now, node);
+                }
+            } else {
+                self.ways.send(now, (peer, Way::Straight), &hello, node);
+            }
+        } else if let Some(part) = voter.outbound.poll_part(now, lane, prior_loss) {
+            self.ways.send(now, (peer, way), &part, node);
+            if way != Way::Straight && now >= voter.straighten_at {
+                voter.straighten_at = now + STRAIGHTEN_EVERY;
+                self.greet(now, peer, node);
+            }
+        }
+    }
+
+    fn greet(&mut self, now: Time, peer: PeerId, node: &mut Surroundings<'_>) {
+        let hello = Packet::Hello(self.voter(peer).outbound.label(now));
+        self.ways.send(now, (peer, Way::Straight), &hello.to_vec(), node);
+    }
+
+    /// Greets every public member, to learn whom each relays to.
+    fn canvass(&mut self, now: Time, node: &mut Surroundings<'_>) {
+        if now < self.canvass_at || !self.canvasses.take(now) {
+            return;
+        }
+        self.canvass_at = now + CANVASS_GAP;
+        for peer in node.others() {
+            if node.is_public(peer) && node.needs_relay(peer) {
+                let hello = Packet::Hello(self.voter(peer).outbound.label(now));
+                self.ways.seek(now, peer, &hello.to_vec(), node);
+            } else if node.is_public(peer) {
+                self.greet(now, peer, node);
+            }
+        }
+    }
+
+    fn handle_packet(
+        &mut self,
+        now: Time,
+        direct: &Direct,
+        way: Way,
+        node: &mut Surroundings<'_>,
+    ) -> Result<(), Dropped> {
+        check_committee(node).or(Err(Dropped::Stranger))?;
+        let (from, packet) = (direct.from, Packet::parse(&direct.frame).ok_or(Dropped::Malformed)?);
+        if let (Way::Straight, ReplyPath::Direct { route, .. }) = (way, direct.path) {
+            self.ways.record_source(now, from, route);
+            node.messages.record_reply(from);
+        }
+        let outcome = match packet {
+            Packet::Relay { .. } if way != Way::Straight => Err(Dropped::Malformed),
+            Packet::Relay { other, datagram } => {
+                let other = other.map(|key| node.find(key)).transpose()?;
+                self.handle_relay(now, direct, (other, datagram), node)
+            }
+            Packet::Hello(label) => {
+                self.welcome(now, (direct, way), (label, node.named_neighbours()), node)
+            }
+            Packet::Part(label, _) if !self.voter(from).inbound.admit(now, label.session) => {
+                self.welcome(now, (direct, way), (label, Vec::new()), node)
+            }
+            Packet::Part(..) if self.arrived.len() >= MAX_ARRIVED => Err(Dropped::Overload),
+            Packet::Part(label, part) => {
+                let voter = self.voter(from);
+                let taken = voter.inbound.handle_part(now, label.stamp, part);
+                if taken.is_ok() {
+                    voter.way_back = way;
+                }
+                if let Ok(Some(vote)) = &taken {
+                    self.deliver(node.config.roster.member(from).key, vote.clone());
+                }
+                taken.map(drop)
+            }
+            Packet::Welcome(label, welcome) => {
+                let is_ticket_new = welcome.ticket != label.session.ticket;
+                if (is_ticket_new || !self.voter(from).has_failed_by(now, way))
+                    && self.handle_answer(now, (from, way), label)
+                {
+                    self.voter(from).outbound.handle_welcome(now, &welcome);
+                    self.ways.record_neighbours(from, welcome.neighbours);
+                }
+                Ok(())
+            }
+            Packet::Receipts(label, receipts) => {
+                self.handle_answer(now, (from, way), label);
+                self.counters.confirmed +=
+                    self.voter(from).outbound.handle_receipts(label, &receipts);
+                Ok(())
+            }
+        };
+        self.schedule(now, from);
+        outcome
+    }
+
+    fn handle_relay(
+        &mut self,
+        now: Time,
+        outer: &Direct,
+        (other, datagram): (Option<PeerId>, &[u8]),
+        node: &mut Surroundings<'_>,
+    ) -> Result<(), Dropped> {
+        let head =
+            DirectHead::parse(datagram).filter(|head| !head.is_reply).ok_or(Dropped::Malformed)?;
+        if node.find(head.to)? == node.around.me {
+            // Nothing is ever sent to the source of a relayed packet.
+            let arrival = (SocketAddr::from(([0; 4], 0)).into(), head, datagram);
+            let inner = node.messages.take(now, arrival, node.config, node.around)?;
+            self.handle_packet(now, &inner, Way::Through(outer.from, other), node)
+        } else if outer.may_be_replayed() && !self.stale.take(now) {
+            Err(Dropped::Replayed)
+        } else {
+            self.ways.relay(now, (outer.from, other), (head, datagram), node)
+        }
+    }
+
+    /// Tells a member which ticket to use.
+    fn welcome(
+        &mut self,
+        now: Time,
+        (asking, way): (&Direct, Way),
+        (label, neighbours): (Label, Vec<ShortKey>),
+        node: &mut Surroundings<'_>,
+    ) -> Result<(), Dropped> {
+        let voter = self.voter(asking.from);
+        let welcome = voter.inbound.welcome(now, label, neighbours);
+        if asking.may_be_replayed() {
+            self.stale.take(now).then_some(()).ok_or(Dropped::Replayed)?;
+        } else {
+            voter.welcomes.take(now).then_some(()).ok_or(Dropped::Overload)?;
+            voter.way_back = way;
+            if voter.outbound.is_lost(now) && voter.hurries.take(now) {
+                voter.outbound.hurry();
+            }
+        }
+        self.ways.send(now, (asking.from, way), &welcome.to_vec(), node);
+        Ok(())
+    }
+
+    /// Returns whether an answer is news. If so, its way is kept unless another works and is as short.
+    fn handle_answer(&mut self, now: Time, (from, way): (PeerId, Way), label: Label) -> bool {
+        let voter = self.voter(from);
+        let was_sought = label.session.ticket == 0 || voter.outbound.is_lost(now);
+        let is_news = voter.outbound.handle_answer(now, label);
+        if is_news && (was_sought || way == Way::Straight) {
+            voter.way = way;
+        }
+        is_news
+    }
+
+    fn deliver(&mut self, from: PublicKey, (topic, data): (Topic, Bytes)) {
+        self.counters.received += 1;
+        self.arrived.push_back(Vote { from, topic, data });
+    }
+
+    /// Brings a member's entries in the agenda up to date. One that has just been served goes behind all that
+    /// wait, so members take turns.
+    fn schedule(&mut self, now: Time, peer: PeerId) {
+        let Some(Voter { inbound, outbound, due, .. }) = self.voters.get_mut(&peer) else { return };
+        for lane in LANES {
+            let mut next = outbound.next_part(now, lane).map_or(Time::MAX, |(at, _)| at);
+            if lane == Lane::Small {
+                next = next.min(inbound.receipts_at()).min(outbound.hello_at());
+            }
+            let (agenda, due) = (&mut self.agenda[lane as usize], &mut due[lane as usize]);
+            let next = next.max(now.min(*due));
+            if next != *due {
+                agenda.remove(&(std::mem::replace(due, next), peer));
+                if next != Time::MAX {
+                    agenda.insert((next, peer));
+                }
+            }
+        }
+    }
+
+    fn voter(&mut self, peer: PeerId) -> &mut Voter {
+        self.voters.entry(peer).or_insert_with(|| Voter {
+            inbound: Inbound::new(self.started, self.rng.random()),
+            outbound: Outbound::new(self.rng.random()),
+            way: Way::Straight,
+            way_back: Way::Straight,
+            straighten_at: Time::ZERO,
+            welcomes: Budget::per_second(32, 32),
+            hurries: Budget::per_second(1, 1),
+            due: [Time::MAX; 2],
+        })
+    }
+}
+
+fn check_committee(node: &Surroundings<'_>) -> Result<(), VoteError> {
+    match node.config.roster.len() {
+        _ if !node.is_member(node.around.me) => Err(VoteError::NotMember),
+        members if members > MAX_COMMITTEE => Err(VoteError::LargeCommittee(members)),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,249 @@
+//! The votes that this node sends one member.
+//!
+//! A vote goes in *rounds* of as many parts as the loss calls for, until a receipt says that it has arrived. That is
+//! type II hybrid ARQ. While the member has given no ticket or does not answer, hellos look for it.
+//!
+//! Invariant: a vote that may have been taken under one ticket is never sent under another.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+use super::gauge::{Gauge, parts_for};
+use super::packet::{Label, Packet, Part, Receipts, Session, Welcome};
+use super::shards::{Shards, WINDOW};
+
+/// A vote is given up after this long.
+const LIFETIME: Duration = Duration::from_secs(10);
+/// The most votes that wait for one member. The oldest makes room.
+const MAX_PENDING: usize = 1024;
+/// The time from the first copy of a round to the last, so that one burst of loss does not take all.
+const SPREAD: Duration = Duration::from_millis(60);
+/// The time between the parts of a coded vote, which makes about 90 Mbit/s.
+const CODED_GAP: Duration = Duration::from_micros(100);
+/// A member that leaves packets unanswered for this long is sought by every way.
+const SEEK_AFTER: Duration = Duration::from_millis(700);
+/// After this long it is sent nothing but hellos. The kernel charges the socket for datagrams to a dead host.
+const ABSENT_AFTER: Duration = Duration::from_secs(2);
+
+/// Votes of one shard go before coded ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Small,
+    Coded,
+}
+
+struct Pending {
+    shards: Arc<Shards>,
+    number: u32,
+    expires: Time,
+    /// When the first part left, or [`Time::MAX`].
+    first_sent: Time,
+    /// When the next part is due.
+    due: Time,
+    sent: usize,
+    /// The parts that are left of this round, and the time between them.
+    round: (usize, Duration),
+    /// How many shards the next round must bring. With no word from the member that is 1, to draw a receipt.
+    lacking: usize,
+}
+
+pub struct Outbound {
+    session: Session,
+    next_vote: u32,
+    next_serial: u32,
+    pending: VecDeque<Pending>,
+    gauge: Gauge,
+    last_stamp: u64,
+    /// The newest stamp that an answer has repeated.
+    last_echo: u64,
+    /// When the first packet since the last answer left, or [`Time::MAX`].
+    unanswered_since: Time,
+    /// How many hellos this search has taken, and when the next may go.
+    hellos: (u32, Time),
+}
+
+impl Outbound {
+    pub fn new(run: u64) -> Outbound {
+        Outbound {
+            session: Session { run, ticket: 0 },
+            next_vote: 0,
+            next_serial: 0,
+            pending: VecDeque::new(),
+            gauge: Gauge::default(),
+            last_stamp: 0,
+            last_echo: 0,
+            unanswered_since: Time::MAX,
+            hellos: (0, Time::ZERO),
+        }
+    }
+
+    pub fn push(&mut self, now: Time, shards: Arc<Shards>) {
+        if self.pending.is_empty() {
+            self.hurry();
+        } else if self.pending.len() == MAX_PENDING {
+            self.pending.pop_front();
+        }
+        self.enqueue(now, shards, now + LIFETIME, 0);
+    }
+
+    fn enqueue(&mut self, now: Time, shards: Arc<Shards>, expires: Time, sent: usize) {
+        self.pending.push_back(Pending {
+            lacking: shards.shape.needed(),
+            shards,
+            number: self.next_vote,
+            expires,
+            first_sent: Time::MAX,
+            due: now,
+            sent,
+            round: (0, Duration::ZERO),
+        });
+        self.next_vote = self.next_vote.wrapping_add(1);
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        while self.pending.pop_front_if(|vote| vote.expires <= now).is_some() {}
+    }
+
+    /// Starts any search afresh, because it may now succeed.
+    pub fn hurry(&mut self) {
+        self.hellos = (0, Time::ZERO);
+    }
+
+    /// Whether the way to the member seems not to work.
+    pub fn is_lost(&self, now: Time) -> bool {
+        now >= self.unanswered_since + SEEK_AFTER
+    }
+
+    pub fn is_absent(&self, now: Time) -> bool {
+        now >= self.unanswered_since + ABSENT_AFTER
+    }
+
+    pub fn label(&mut self, now: Time) -> Label {
+        self.last_stamp = now.as_nanos().max(self.last_stamp + 1);
+        Label { session: self.session, stamp: self.last_stamp }
+    }
+
+    pub fn hello_at(&self) -> Time {
+        match self.session.ticket {
+            _ if self.pending.is_empty() => Time::MAX,
+            0 => self.hellos.1,
+            _ => self.hellos.1.max(self.unanswered_since + SEEK_AFTER),
+        }
+    }
+
+    pub fn poll_hello(&mut self, now: Time) -> Option<Packet<'static>> {
+        if now < self.hello_at() {
+            return None;
+        }
+        let gap_ms = match self.hellos.0 {
+            0..8 => 20,
+            8..32 => 100,
+            _ => 400,
+        };
+        self.hellos = (self.hellos.0.saturating_add(1), now + Duration::from_millis(gap_ms));
+        self.unanswered_since = self.unanswered_since.min(now);
+        Some(Packet::Hello(self.label(now)))
+    }
+
+    /// When the lane's next part is due, and the place of its vote.
+    pub fn next_part(&self, now: Time, lane: Lane) -> Option<(Time, usize)> {
+        if self.session.ticket == 0 || self.is_absent(now) {
+            return None;
+        }
+        let (is_coded, mut needed) = (lane == Lane::Coded, 0);
+        let votes = self.pending.iter().zip(0..);
+        let of_lane = votes.filter(|(vote, _)| vote.shards.shape.is_coded() == is_coded);
+        let in_window = of_lane.take_while(|(vote, _)| {
+            needed += vote.shards.shape.needed();
+            !is_coded || needed <= WINDOW
+        });
+        in_window.map(|(vote, place)| (vote.due, place)).min()
+    }
+
+    /// The lane's next part, as a packet's bytes, if one is due.
+    pub fn poll_part(&mut self, now: Time, lane: Lane, prior_loss: f32) -> Option<Vec<u8>> {
+        let (_, place) = self.next_part(now, lane).filter(|&(due, _)| due <= now)?;
+        let (label, serial) = (self.label(now), self.next_serial);
+        self.next_serial = serial.wrapping_add(1);
+        self.unanswered_since = self.unanswered_since.min(now);
+
+        let vote = &mut self.pending[place];
+        let shape = vote.shards.shape;
+        if vote.round.0 == 0 {
+            let parts = parts_for(vote.lacking, self.gauge.loss(prior_loss));
+            let gap = if shape.is_coded() { CODED_GAP } else { SPREAD / (parts as u32 - 1).max(1) };
+            (vote.round, vote.lacking, vote.due) = ((parts, gap), 1, now);
+        }
+        let index = vote.sent % shape.total();
+        let shard = vote.shards.get(index);
+        let part = Part { serial, vote: vote.number, shape, index: index as u16, shard };
+        let packet = Packet::Part(label, part).to_vec();
+
+        vote.first_sent = vote.first_sent.min(now);
+        vote.sent += 1;
+        vote.round.0 -= 1;
+        vote.due =
+            if vote.round.0 == 0 { now + self.gauge.patience() } else { vote.due + vote.round.1 };
+        // Twice what the highest loss calls for. A member that lies in its receipts gets no more.
+        if vote.sent >= 5 * shape.needed() + 60 {
+            self.pending.remove(place);
+        }
+        Some(packet)
+    }
+
+    /// Records an answer, and returns whether it is to a later packet of this session than any before.
+    pub fn handle_answer(&mut self, now: Time, Label { session, stamp }: Label) -> bool {
+        let is_news = session == self.session && self.last_echo < stamp && stamp <= self.last_stamp;
+        if is_news {
+            (self.last_echo, self.unanswered_since, self.hellos.0) = (stamp, Time::MAX, 0);
+            self.gauge.record_round_trip(now - Time::from_nanos(stamp));
+        }
+        is_news
+    }
+
+    /// Takes in a welcome that is [news](Self::handle_answer).
+    pub fn handle_welcome(&mut self, now: Time, welcome: &Welcome) {
+        if welcome.ticket == self.session.ticket {
+            return;
+        }
+        (self.session.ticket, self.next_vote, self.next_serial) = (welcome.ticket, 0, 0);
+        self.gauge.begin_session();
+        // The welcome's time on the way only makes this later. An eighth is left for clocks that run apart.
+        let clear_since = now - welcome.clear_for / 8 * 7;
+        for vote in std::mem::take(&mut self.pending) {
+            if vote.first_sent > clear_since {
+                self.enqueue(now, vote.shards, vote.expires, vote.sent);
+            }
+        }
+    }
+
+    /// Takes in receipts after [their label](Self::handle_answer), and returns how many votes they confirm.
+    /// Those that were overtaken count for nothing else.
+    pub fn handle_receipts(&mut self, label: Label, receipts: &Receipts) -> u64 {
+        let is_newest = label.stamp == self.last_echo;
+        if label.session != self.session {
+            return 0;
+        } else if is_newest {
+            self.gauge.record_tally(receipts.tally);
+        }
+        let (mut confirmed, next) = (0, self.next_vote);
+        for &(number, lacking) in &receipts.lacking {
+            let order = |vote: &Pending| vote.number.wrapping_sub(next);
+            let Ok(place) = self.pending.binary_search_by_key(&number.wrapping_sub(next), order)
+            else {
+                continue;
+            };
+            if lacking == 0 {
+                self.pending.remove(place);
+                confirmed += 1;
+            } else if is_newest {
+                let vote = &mut self.pending[place];
+                vote.lacking = vote.shards.shape.needed().min(lacking.into());
+            }
+        }
+        confirmed
+    }
+}

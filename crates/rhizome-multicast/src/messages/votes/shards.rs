@@ -1,0 +1,93 @@
+//! A vote as shards. One that fits a datagram is its own only shard, and any other is Reed-Solomon coded.
+//!
+//! What is cut up is the topic's length in a byte, the topic, and the data.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::vote::{MAX_VOTE_LEN, Topic};
+
+/// A part with this much, inside a relay's packet, fits an IPv6 packet of 1,280 bytes.
+const MAX_SHARD_LEN: usize = 960;
+const MAX_LEN: usize = 1 + Topic::MAX_LEN + MAX_VOTE_LEN;
+/// How many shards a coded vote has for each that it needs. A round at the highest loss repeats none.
+const EXPANSION: usize = 4;
+/// How many shards the coded votes that are under way between two members may need together.
+pub const WINDOW: usize = 2 * MAX_LEN.div_ceil(MAX_SHARD_LEN);
+
+/// How a vote of some length is cut up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape(usize);
+
+impl Shape {
+    pub fn new(len: usize) -> Option<Shape> {
+        (1..=MAX_LEN).contains(&len).then_some(Shape(len))
+    }
+
+    pub fn of(topic: &Topic, data: &[u8]) -> Option<Shape> {
+        (data.len() <= MAX_VOTE_LEN).then_some(Shape(1 + topic.as_str().len() + data.len()))
+    }
+
+    pub fn len(self) -> usize {
+        self.0
+    }
+
+    /// Any so many different shards give the vote.
+    pub fn needed(self) -> usize {
+        self.0.div_ceil(MAX_SHARD_LEN)
+    }
+
+    pub fn is_coded(self) -> bool {
+        self.needed() > 1
+    }
+
+    pub fn total(self) -> usize {
+        if self.is_coded() { EXPANSION * self.needed() } else { 1 }
+    }
+
+    pub fn shard_len(self) -> usize {
+        self.0.div_ceil(self.needed()).next_multiple_of(2)
+    }
+}
+
+/// All the shards of a vote.
+pub struct Shards {
+    pub shape: Shape,
+    bytes: Vec<u8>,
+}
+
+impl Shards {
+    /// `shape` is [that of](Shape::of) the topic and the data.
+    pub fn new(shape: Shape, topic: &Topic, data: &[u8]) -> Shards {
+        let (topic, needed) = (topic.as_str().as_bytes(), shape.needed());
+        let mut bytes = [&[topic.len() as u8], topic, data].concat();
+        bytes.resize(needed * shape.shard_len(), 0);
+        if shape.is_coded() {
+            let originals = bytes.chunks(shape.shard_len());
+            let parity = reed_solomon_simd::encode(needed, shape.total() - needed, originals);
+            bytes.extend(parity.expect("the code takes every shape").concat());
+        }
+        Shards { shape, bytes }
+    }
+
+    pub fn get(&self, index: usize) -> &[u8] {
+        &self.bytes[index * self.shape.shard_len()..][..self.shape.shard_len()]
+    }
+}
+
+/// Puts a vote together from as many shards as it needs. `None` if its sender has broken the format.
+pub fn restore(shape: Shape, mut shards: BTreeMap<usize, Vec<u8>>) -> Option<(Topic, Bytes)> {
+    let (needed, parity) = (shape.needed(), shards.split_off(&shape.needed()));
+    if !parity.is_empty() {
+        let originals = shards.iter().map(|(&index, shard)| (index, shard));
+        let parity = parity.iter().map(|(&index, shard)| (index - needed, shard));
+        let restored = reed_solomon_simd::decode(needed, shape.total() - needed, originals, parity);
+        shards.extend(restored.ok()?);
+    }
+    let bytes = Bytes::from(Vec::from_iter(shards.into_values()).concat());
+    let (&topic_len, rest) = bytes.get(..shape.len())?.split_first()?;
+    let (topic, data) = rest.split_at_checked(topic_len.into())?;
+    let topic = str::from_utf8(topic).ok()?.parse().ok()?;
+    (data.len() <= MAX_VOTE_LEN).then(|| (topic, bytes.slice_ref(data)))
+}

@@ -1,0 +1,255 @@
+//! How a packet reaches a member: straight, or through the neighbours of either end.
+//!
+//! A hidden member speaks only to its neighbours, and one behind a closed NAT hears only those that it has spoken
+//! to. Each welcome names its sender's neighbours, so a node that greets everyone learns who can relay to whom.
+//!
+//! Invariants:
+//! - A hidden member sends only to the addresses of its links.
+//! - A relay is public, has a link with the packet's sender or its addressee, and cannot read the packet.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rhizome_link::{Addresses, Budget, DirectHead, Dropped, PeerId, Route, Time};
+use rhizome_overlay::{PublicKey, Standing};
+
+use super::packet::{MAX_NAMED, Packet, ShortKey};
+use crate::config::Config;
+use crate::messages::Messages;
+use crate::neighbourhood::Neighbourhood;
+
+/// For how long the address that a member's packet came from is used. NATs keep a mapping longer.
+const HEARD_FOR: Duration = Duration::from_secs(20);
+/// The most datagrams that wait for the socket. More are dropped, as the network might have.
+const MAX_QUEUED: usize = 4096;
+/// Through how many of a member's neighbours each hello seeks it.
+const RELAYS_TRIED: usize = 2;
+
+/// What the votes need of the rest of the node.
+pub struct Surroundings<'a> {
+    pub config: &'a Config,
+    pub around: &'a Neighbourhood,
+    pub messages: &'a mut Messages,
+    /// A member's listed addresses.
+    pub locate: &'a dyn Fn(PeerId) -> Addresses,
+}
+
+impl Surroundings<'_> {
+    pub(super) fn is_public(&self, peer: PeerId) -> bool {
+        self.config.roster.standing(peer) == Standing::Public
+    }
+
+    /// Whether votes go to this peer and come from it.
+    pub(super) fn is_member(&self, peer: PeerId) -> bool {
+        self.config.roster.standing(peer) != Standing::Follower
+            && !self.around.scores.is_cut_off(peer)
+    }
+
+    pub(super) fn find(&self, key: [u8; 32]) -> Result<PeerId, Dropped> {
+        let peer = self.config.roster.find(&PublicKey(key));
+        peer.filter(|&peer| self.is_member(peer)).ok_or(Dropped::Stranger)
+    }
+
+    /// Every other member.
+    pub(super) fn others(&self) -> Vec<PeerId> {
+        let ids = self.config.roster.ids();
+        ids.filter(|&peer| peer != self.around.me && self.is_member(peer)).collect()
+    }
+
+    /// The members that this node relays to.
+    pub(super) fn named_neighbours(&self) -> Vec<ShortKey> {
+        let members = self.neighbours().filter(|&peer| self.is_member(peer));
+        members.map(|peer| self.short_key(peer)).take(MAX_NAMED).collect()
+    }
+
+    /// Whether only relays can reach a member.
+    pub(super) fn needs_relay(&self, peer: PeerId) -> bool {
+        !(self.is_public(self.around.me) && self.is_public(peer)) && self.link(peer).is_none()
+    }
+
+    fn neighbours(&self) -> impl Iterator<Item = PeerId> {
+        self.around.neighbours.iter().map(|(_, neighbour)| neighbour.id)
+    }
+
+    fn short_key(&self, peer: PeerId) -> ShortKey {
+        std::array::from_fn(|i| self.config.roster.member(peer).key.0[i])
+    }
+
+    fn link(&self, peer: PeerId) -> Option<Route> {
+        let path = self.around.neighbours.get(self.around.neighbours.slot_of(peer)?)?.link.path;
+        Some(Route { remote: path.address, local: path.source })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    Straight,
+    /// Through one relay or two, the nearer one first.
+    Through(PeerId, Option<PeerId>),
+}
+
+/// What is known of a member as the other end of a hop.
+struct Hop {
+    /// Where its newest packet came from, and when.
+    heard: Option<(Route, Time)>,
+    /// Whom it says that it relays to.
+    neighbours: Vec<ShortKey>,
+    /// How many ways to it have been tried.
+    turn: usize,
+    /// What this node relays for it, whatever the others send.
+    relayed: Budget,
+    /// The same if it is hidden, and this node its sentry. All its votes come this way.
+    relayed_as_sentry: Budget,
+}
+
+impl Default for Hop {
+    fn default() -> Hop {
+        Hop {
+            heard: None,
+            neighbours: Vec::new(),
+            turn: 0,
+            relayed: Budget::per_second(64, 256),
+            relayed_as_sentry: Budget::per_second(16_384, 65_536),
+        }
+    }
+}
+
+pub struct Ways {
+    hops: BTreeMap<PeerId, Hop>,
+    /// For the members that have used up their own rations.
+    relayed: Budget,
+    outbox: VecDeque<(Route, Vec<u8>)>,
+}
+
+impl Default for Ways {
+    fn default() -> Ways {
+        let relayed = Budget::per_second(4096, 4096);
+        Ways { hops: BTreeMap::new(), relayed, outbox: VecDeque::new() }
+    }
+}
+
+impl Ways {
+    /// Records the source of a packet that is no replay.
+    pub fn record_source(&mut self, now: Time, from: PeerId, route: Route) {
+        self.hops.entry(from).or_default().heard = Some((route, now));
+    }
+
+    pub fn record_neighbours(&mut self, of: PeerId, neighbours: Vec<ShortKey>) {
+        if !neighbours.is_empty() {
+            self.hops.entry(of).or_default().neighbours = neighbours;
+        }
+    }
+
+    pub fn send(
+        &mut self,
+        now: Time,
+        (to, way): (PeerId, Way),
+        packet: &[u8],
+        node: &mut Surroundings<'_>,
+    ) {
+        match way {
+            Way::Straight => self.send_straight(now, to, packet, node),
+            Way::Through(first, second) => {
+                if let Some(datagram) = node.messages.seal(to, packet, node.config) {
+                    self.send_relayed(now, (first, second), &datagram, node);
+                }
+            }
+        }
+    }
+
+    /// Sends a hello to a member's listed addresses, and by the next few ways through relays.
+    pub fn seek(&mut self, now: Time, to: PeerId, hello: &[u8], node: &mut Surroundings<'_>) {
+        let (key, me) = (node.short_key(to), node.around.me);
+        let claims = self.hops.iter().filter(|(_, hop)| hop.neighbours.contains(&key));
+        let relays = Vec::from_iter(claims.map(|(&id, _)| id).filter(|&id| node.is_public(id)));
+        let sentries = Vec::from_iter(node.neighbours().filter(|&id| node.is_public(id)));
+
+        self.send_straight(now, to, hello, node);
+        // From now on the listed addresses are tried, until the member is heard again.
+        self.hops.entry(to).or_default().heard = None;
+        for attempt in 0..RELAYS_TRIED {
+            let turn = &mut self.hops.entry(to).or_default().turn;
+            *turn = turn.wrapping_add(1);
+            // Members start at different places, which spreads them over the relays.
+            let pick = |among: &[PeerId], turn: usize| {
+                let place = turn.wrapping_add((me.0 + to.0) as usize).checked_rem(among.len());
+                place.map(|place| among[place])
+            };
+            let way = match (pick(&sentries, *turn / (RELAYS_TRIED + 1)), pick(&relays, *turn)) {
+                (_, Some(relay)) if node.is_public(me) || sentries.contains(&relay) => {
+                    Way::Through(relay, None)
+                }
+                _ if node.is_public(me) => continue,
+                (Some(sentry), _) if attempt == 0 && node.is_public(to) => {
+                    Way::Through(sentry, None)
+                }
+                (Some(sentry), Some(relay)) => Way::Through(sentry, Some(relay)),
+                _ => continue,
+            };
+            self.send(now, (to, way), hello, node);
+        }
+    }
+
+    /// Passes on a datagram between two others, which `from` has handed over.
+    pub fn relay(
+        &mut self,
+        now: Time,
+        (from, other): (PeerId, Option<PeerId>),
+        (head, datagram): (DirectHead, &[u8]),
+        node: &mut Surroundings<'_>,
+    ) -> Result<(), Dropped> {
+        let (sender, addressee) = (node.find(head.from)?, node.find(head.to)?);
+        let is_for_neighbour = from == sender && node.link(sender).is_some();
+        let next = match other {
+            _ if !node.is_public(node.around.me) => return Err(Dropped::Stranger),
+            _ if is_for_neighbour => (other.unwrap_or(addressee), None),
+            None if node.link(addressee).is_some() => (addressee, (from != sender).then_some(from)),
+            _ => return Err(Dropped::NoSession),
+        };
+        let hop = self.hops.entry(from).or_default();
+        let own = if node.is_public(from) || !is_for_neighbour {
+            &mut hop.relayed
+        } else {
+            &mut hop.relayed_as_sentry
+        };
+        if !own.take(now) && !self.relayed.take(now) {
+            return Err(Dropped::Overload);
+        }
+        self.send_relayed(now, next, datagram, node);
+        Ok(())
+    }
+
+    pub fn has_queued(&self) -> bool {
+        !self.outbox.is_empty()
+    }
+
+    pub fn poll_transmit(&mut self) -> Option<(Route, Vec<u8>)> {
+        self.outbox.pop_front()
+    }
+
+    fn send_relayed(
+        &mut self,
+        now: Time,
+        (to, other): (PeerId, Option<PeerId>),
+        datagram: &[u8],
+        node: &mut Surroundings<'_>,
+    ) {
+        let other = other.map(|other| node.config.roster.member(other).key.0);
+        self.send_straight(now, to, &Packet::Relay { other, datagram }.to_vec(), node);
+    }
+
+    fn send_straight(&mut self, now: Time, to: PeerId, packet: &[u8], node: &mut Surroundings<'_>) {
+        if node.needs_relay(to) || to == node.around.me || self.outbox.len() >= MAX_QUEUED {
+            return;
+        }
+        let Some(datagram) = node.messages.seal(to, packet, node.config) else { return };
+        let heard = self.hops.get(&to).and_then(|hop| hop.heard);
+        let heard = heard.filter(|&(_, at)| now - at < HEARD_FOR).map(|(route, _)| route);
+        if let Some(route) = node.link(to).or(heard) {
+            self.outbox.push_back((route, datagram));
+        } else {
+            let routes = node.messages.routes(now, to, (node.locate)(to));
+            self.outbox.extend(routes.map(|route| (route, datagram.clone())));
+        }
+    }
+}
