@@ -93,7 +93,9 @@ fn assert_ready_only_with(net: &mut Net, heirs: Range<usize>, winner: BlockName)
         let disk = &net.nodes[AWAY].disk;
         disk.blocks.values().chain(disk.archive.values()).any(|block| block.name() == winner)
     };
-    assert!(heirs.clone().all(|node| !net.mesh(node).may_vouch(winner.height)));
+    for node in heirs.clone() {
+        assert!(net.mesh(node).holds(winner) || !net.mesh(node).may_vouch(winner.height));
+    }
     move_to_side(net, heirs, 3);
     let is_wrong = |net: &Net| net.is_ready(AWAY) && !has_winner(net);
     assert!(!net.run_until(30_000, is_wrong), "it is ready without the block");
@@ -102,6 +104,34 @@ fn assert_ready_only_with(net: &mut Net, heirs: Range<usize>, winner: BlockName)
     assert!(has_winner(net), "it is ready without the block");
 }
 
+#[test]
+fn nor_do_those_that_store_it_as_a_rival_between_their_move_and_their_copy() {
+    let (mut net, _, winner) = confirmed_without_the_heirs();
+    let passes = |frame: &Frame<'_>| !matches!(frame, Frame::Header { .. } | Frame::Offer { .. });
+    net.nodes[..6].iter_mut().for_each(|node| node.filter = Some(Box::new(passes)));
+    move_to_side(&mut net, HEIRS, 0);
+    // Two of the old witnesses are enough to follow, and too few to copy from.
+    HEIRS.for_each(|node| net.nodes[node].cut_from = vec![4, 5]);
+    net.reload(&listing(HEIRS));
+    net.run(20_000);
+    net.nodes.iter_mut().for_each(|node| node.filter = None);
+    let now = net.now;
+    HEIRS.for_each(|node| net.mesh(node).fetch(now, winner));
+    net.run(5000);
+    for node in HEIRS {
+        let post = net.mesh(node).post();
+        assert!(post.number == 1 && !post.is_in_office());
+        assert!(net.nodes[node].disk.archive.contains_key(&winner));
+        net.nodes[node].cut_from.clear();
+    }
+    hand_over(&mut net, HEIRS);
+    move_to_side(&mut net, HEIRS, 3);
+    HEIRS.for_each(|node| net.start(node));
+    assert!(HEIRS.clone().all(|node| !net.mesh(node).may_vouch(winner.height)));
+    assert_ready_only_with(&mut net, HEIRS, winner);
+}
+
+/// The fetch races with the copy, so an heir may get the block either way.
 #[test]
 fn nor_do_those_that_fetch_it_during_the_handover_and_restart() {
     let (mut net, _, winner) = confirmed_without_the_heirs();
@@ -143,5 +173,6 @@ fn a_name_whose_block_is_out_of_reach_is_handed_on_and_stalls_no_handover() {
     move_to_side(&mut net, NEXT_HEIRS, 0);
     net.run(10_000);
     hand_over(&mut net, NEXT_HEIRS);
+    assert!(NEXT_HEIRS.clone().all(|node| net.undelivered(node, [1]) == 1));
     assert_ready_only_with(&mut net, NEXT_HEIRS, winner);
 }
