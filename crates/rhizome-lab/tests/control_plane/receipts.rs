@@ -1,10 +1,14 @@
 //! What a confirmation rests on.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use rhizome_link::DirectHead;
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{Height, Schedule};
+use rhizome_mesh::{Height, Outgoing, PublicKey, Schedule, Time};
 use rhizome_node::sans_io::Chain;
 
-use crate::net::{Net, bytes, members, roster};
+use crate::net::{Meddler, Net, bytes, members, roster};
 
 #[test]
 fn asking_for_more_copies_does_not_confirm_a_block_with_one() {
@@ -44,4 +48,87 @@ fn a_block_that_is_put_again_after_the_witnesses_have_pruned_it_is_too_old() {
     net.run(3000);
     assert!(net.confirm(0, 20).is_safe());
     assert_eq!(format!("{:?}", net.confirm(0, 1).result()), "Err(TooOld)");
+}
+
+/// Notes the ends of each direct datagram that arrives.
+#[derive(Default)]
+pub struct Directs(pub Vec<(usize, usize)>);
+
+impl Directs {
+    pub fn watch(net: &mut Net) -> Rc<RefCell<Directs>> {
+        let directs = Rc::new(RefCell::new(Directs::default()));
+        net.meddler = Some(directs.clone());
+        directs
+    }
+}
+
+impl Meddler for Directs {
+    fn rewrite(&mut self, _: usize, _: &PublicKey, _: &mut Outgoing) -> bool {
+        true
+    }
+
+    fn carry(&mut self, at: Time, ends: (usize, usize), bytes: Vec<u8>) -> Option<(Time, Vec<u8>)> {
+        self.0.extend(DirectHead::parse(&bytes).map(|_| ends));
+        Some((at, bytes))
+    }
+}
+
+/// Node 0 publishes among 40 far witnesses with slow disks. Gives the mean ms by which a confirmation comes later than
+/// a quorum's receipts could have, and the direct datagrams that arrive for one block and one unlinked witness.
+fn lateness_and_datagrams(loss: f64, interval_ms: u64) -> (f64, f64) {
+    const BLOCKS: u64 = 16;
+    let mut net = Net::new(40, roster(members(40, 1), Schedule::Any));
+    for (index, node) in (0..).zip(&mut net.nodes) {
+        (node.delay_ms, node.sync_ms) = (30, 20 + index * 37 % 150);
+    }
+    net.start_all();
+    net.loss = loss;
+    crate::chain(&mut net, 1..=20, 100, &[]);
+    net.run(2000);
+    let directs = Directs::watch(&mut net);
+    let count = || directs.take().0.iter().filter(|ends| ends.0 == 0 || ends.1 == 0).count() as f64;
+    net.run((BLOCKS + 10) * interval_ms);
+    let (idle, mut confirmed) = (count(), Vec::new());
+    net.nodes[0].confirmations.clear();
+    for height in 21..21 + BLOCKS + 10 {
+        let mut is_due = height < 21 + BLOCKS;
+        if is_due {
+            net.produce(height);
+        }
+        for _ in 0..interval_ms {
+            net.run(1);
+            if net.mesh(0).header(Height(height)).is_some() && std::mem::take(&mut is_due) {
+                net.begin_confirming(0, height);
+            }
+            let safe = net.nodes[0].confirmations.drain(..).filter(|ended| ended.is_safe());
+            confirmed.extend(safe.map(|ended| (ended.height.0, net.now)));
+        }
+    }
+    assert_eq!(confirmed.len() as u64, BLOCKS);
+    let lateness = confirmed.iter().map(|(height, at)| {
+        let stored = net.nodes.iter().filter_map(|node| node.disk.delivered.get(height).copied());
+        let mut stored = Vec::from_iter(stored);
+        stored.sort_unstable();
+        (*at - stored[26]).as_secs_f64() * 1000.0 - 60.0
+    });
+    let pairs = BLOCKS as usize * (39 - net.neighbours(0).len());
+    (lateness.sum::<f64>() / BLOCKS as f64, (count() - idle) / pairs as f64)
+}
+
+#[test]
+fn receipts_come_with_the_deliveries_and_take_few_datagrams() {
+    let (lateness, datagrams) = lateness_and_datagrams(0.0, 400);
+    assert!(lateness < 5.0 && datagrams < 4.0, "{lateness} ms, {datagrams} datagrams");
+}
+
+#[test]
+fn so_they_do_while_several_blocks_wait() {
+    let (lateness, datagrams) = lateness_and_datagrams(0.0, 100);
+    assert!(lateness < 5.0 && datagrams < 3.5, "{lateness} ms, {datagrams} datagrams");
+}
+
+#[test]
+fn so_they_nearly_do_at_30_percent_loss() {
+    let (lateness, datagrams) = lateness_and_datagrams(0.3, 400);
+    assert!(lateness < 70.0 && datagrams < 5.5, "{lateness} ms, {datagrams} datagrams");
 }

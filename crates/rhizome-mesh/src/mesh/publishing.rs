@@ -265,6 +265,13 @@ impl<B: Backend> Mesh<B> {
         }
     }
 
+    /// The mean share of packets that this node's links lose, each in its worse direction.
+    pub fn mean_loss(&self) -> f32 {
+        let links = self.multicast.around.neighbours.sources().map(|(_, source)| &source.link);
+        let losses = links.map(|link| link.loss_in.max(link.loss_out));
+        losses.clone().sum::<f32>() / losses.count().max(1) as f32
+    }
+
     /// Whether most members have not lately shown that this node is up to date, as on the small side of
     /// a partition.
     pub fn is_out_of_touch(&self, now: Time) -> bool {

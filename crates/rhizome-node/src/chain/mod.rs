@@ -14,6 +14,7 @@
 //! A block that was never confirmed can be forgotten with the disk, if it has reached no witness that
 //! answers. Its height may then be signed again. `docs/witnesses.md` says why no rule can prevent that.
 
+mod askers;
 mod prospects;
 mod recall;
 mod receipts;
@@ -27,6 +28,7 @@ use std::ops::Deref;
 use rhizome_mesh::wire::Digest;
 use rhizome_mesh::{Backend, BlockName, Config, Height, Mesh, Message, PublicKey, Time};
 
+use self::askers::Askers;
 use self::recall::Recall;
 pub use self::receipts::Confirmation;
 use self::receipts::Receipts;
@@ -67,14 +69,15 @@ pub struct Chain {
     unattended: Receipts,
     unconfirmed: Unconfirmed,
     ended: VecDeque<Confirmation>,
+    askers: Askers,
 }
 
 impl Chain {
     /// `nonce` must be new at every start.
     pub fn new(config: &Config, nonce: Nonce) -> Chain {
         let (witnesses, recall) = (Witnesses::unknown(config), Recall::new(nonce));
-        let (receipts, unattended, unconfirmed, ended) = Default::default();
-        Chain { witnesses, recall, receipts, unattended, unconfirmed, ended }
+        let (receipts, unattended, unconfirmed, ended, askers) = Default::default();
+        Chain { witnesses, recall, receipts, unattended, unconfirmed, ended, askers }
     }
 
     /// How many of the blocks that this node has signed are not confirmed, and may yet be.
@@ -136,17 +139,12 @@ impl Chain {
         self.ended.pop_front()
     }
 
-    /// Sends a receipt to the producer of a block that the disk has synced, if that is a neighbour or this node.
+    /// Sends the receipts for a block that the disk has synced.
     pub fn handle_stored<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>, height: Height) {
         self.follow_roster(mesh);
         self.receipts.end_if_over(now, mesh, &self.witnesses, height);
         self.end_waits(now, mesh);
-        if let Some(name) = held(mesh, height).filter(|_| mesh.may_vouch(height))
-            && let Some(producer) = mesh.header(height).map(|header| header.fields().producer)
-            && mesh.sources(now).any(|(neighbour, _)| neighbour == producer)
-        {
-            mesh.send_message(now, &producer, &Chain::receipt(office_of(mesh), name));
-        }
+        self.askers.handle_stored(now, mesh, height);
     }
 
     /// Ends the wait for a block whose copy here is damaged. Others can get it only if the client
@@ -184,7 +182,16 @@ impl Chain {
                         mesh.declines(name).then(|| BlockName { hash: DECLINED.into(), ..name })
                     }
                 };
-                let receipts: Vec<_> = names.into_iter().filter_map(receipt).collect();
+                let (mut receipts, mut later) = (Vec::new(), Vec::new());
+                for name in names {
+                    match receipt(name) {
+                        Some(receipt) => receipts.push(receipt),
+                        None => later.push(name.height),
+                    }
+                }
+                if !later.is_empty() {
+                    self.askers.handle_request(now, message, &later, !receipts.is_empty());
+                }
                 if !receipts.is_empty() {
                     mesh.reply(now, message, &Said::Receipts(office_of(mesh), receipts).to_vec());
                 }
@@ -213,11 +220,15 @@ impl Chain {
         self.receipts.handle_timeout(now, mesh, &self.witnesses);
         self.end_waits(now, mesh);
         self.review_unconfirmed(now, mesh);
+        self.askers.handle_timeout(now, mesh);
     }
 
     /// When [`handle_timeout`](Self::handle_timeout) is next needed.
     pub fn poll_timeout(&self) -> Time {
-        self.recall.poll_timeout(&self.witnesses).min(self.receipts.poll_timeout())
+        self.recall
+            .poll_timeout(&self.witnesses)
+            .min(self.receipts.poll_timeout())
+            .min(self.askers.poll_timeout())
     }
 
     /// The message that says that its sender has this block synced, and is in office in this epoch.
