@@ -4,7 +4,7 @@
 
 ## Options
 
-Only the last was built. All figures are calculated.
+Only the last was built. These figures are calculated.
 
 | Option | Why not |
 |---|---|
@@ -20,6 +20,12 @@ Only the last was built. All figures are calculated.
 - A block can be confirmed while just under a third of the seats are still in office and in reach. Nine of ten are among those at one node in 2,800.
 - With 2 % of the seats failed, 1.6 % of the nodes read all witnesses.
 - When a node moves on, its lot's last word lasts its 5 s, as that of former witnesses does.
+
+## Polls that were not needed
+
+The estimate above forgot the round trip. A node polled each lookout again every 45 to 60 ms until its answer came. Now it waits 300 ms after a round's first polls.
+Simulated among 200 nodes with round trips of 200 ms, the witnesses got 16,178 direct datagrams from the others in 8 s, in place of 22,346. With round trips of 20 ms they get 15,200, most of them for the lots.
+At 30 % loss there is no gain: 22,649 and 23,226 from afar, 24,732 and 23,596 from near. Fewer lookouts would weaken "ready", and rarer rounds would leave no time to read all witnesses after a failed one.
 
 ## Two rules that failed
 

@@ -24,11 +24,15 @@ use super::read::{Asker, Read, STALE_AFTER};
 const LOOKOUTS: usize = 10;
 /// A lookout has failed if its vote has been wanted for this long. That leaves time to read all the witnesses.
 const VOTES_WITHIN: Duration = Duration::from_millis(1250);
+/// A round's first polls are given this long, which is a round trip across the world. Later ones follow quickly.
+const FIRST_PAUSE: Duration = Duration::from_millis(300);
 
 pub(super) struct Lot {
     pub members: Read,
     lookouts: Read,
     seats: Vec<PublicKey>,
+    /// When the lookouts were first polled, until enough of them have voted.
+    polled_at: Option<Time>,
 }
 
 impl Lot {
@@ -37,7 +41,12 @@ impl Lot {
         let (mut members, mut rng) = (Read::new(now, members), SmallRng::seed_from_u64(seed));
         members.ended_at = Time::ZERO;
         let seats = Vec::from_iter((0..LOOKOUTS).filter_map(|_| draw(&witnesses.set, &mut rng)));
-        Lot { members, lookouts: Read::new(now, witnesses.of_seats(&seats)), seats }
+        Lot {
+            members,
+            lookouts: Read::new(now, witnesses.of_seats(&seats)),
+            seats,
+            polled_at: None,
+        }
     }
 
     pub fn is_of_epoch(&self, witnesses: &Panel) -> bool {
@@ -101,8 +110,14 @@ impl Lot {
     /// The members to poll now, each with the room that its answer needs.
     pub fn poll_round(&mut self, now: Time, asker: &Asker) -> Vec<(PeerId, usize)> {
         let mut due = self.members.poll_round(now, asker, false);
-        if self.voted_at() < Some(self.lookouts.wanted) {
-            due.extend(self.lookouts.poll_rest(now, asker, false));
+        if self.voted_at() >= Some(self.lookouts.wanted) {
+            self.polled_at = None;
+        } else if self.polled_at.is_none_or(|at| now - at >= FIRST_PAUSE) {
+            let lookouts = self.lookouts.poll_rest(now, asker, false);
+            if !lookouts.is_empty() {
+                self.polled_at.get_or_insert(now);
+            }
+            due.extend(lookouts);
         }
         due
     }

@@ -117,3 +117,16 @@ fn a_cut_that_grows_in_two_steps_leaves_nobody_outside_ready() {
     net.run(20_000);
     assert_eq!(ready_outside_a_quorum(&mut net, &seated, &plain), 0, "ready without the block");
 }
+
+#[test]
+fn a_far_lookout_is_not_polled_again_while_its_answer_is_on_its_way() {
+    let (mut net, seated, plain) = with_drawn_seats();
+    let directs = crate::receipts::Directs::watch(&mut net);
+    let [near, far] = [5, 50].map(|delay_ms| {
+        net.nodes.iter_mut().for_each(|node| node.delay_ms = delay_ms);
+        net.run(8000);
+        let is_poll = |(from, to): &(usize, usize)| plain.contains(from) && seated.contains(to);
+        directs.take().0.into_iter().filter(is_poll).count()
+    });
+    assert!(far < near * 5 / 4, "{near} polls from near, and {far} from afar");
+}
