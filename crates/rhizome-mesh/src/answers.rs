@@ -13,9 +13,9 @@ use rhizome_multicast::transfers::Transfers;
 use rhizome_multicast::uplink::Uplink;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockName, Height};
-use rhizome_wire::wire::{Feedback, Frame, Name, Names, NamesRequest};
+use rhizome_wire::spans::Spans;
+use rhizome_wire::wire::{Feedback, Frame, Name, Names, NamesRequest, Post};
 
-use crate::epochs::Epochs;
 use crate::table::{Entry, Role, Table};
 
 /// Sends a neighbour the headers that are listed for these heights.
@@ -34,10 +34,15 @@ pub fn headers<B: Backend>(
     }
 }
 
-/// Names the blocks that this node has delivered, and those whose names it has inherited.
+/// Names the blocks that this node has delivered, and those whose names it has `inherited`, highest first.
 /// A node that goes by its pins can ask nobody else, so it also hears of a rival that is all that this node has at a height.
 /// That is not named as held, which would be a vote: any client can have a loser fetched.
-pub fn names(request: &NamesRequest, epochs: &Epochs, table: &Table) -> Option<Names> {
+pub fn names(
+    request: &NamesRequest,
+    (post, closed): (Post, &Spans),
+    inherited: &[BlockName],
+    table: &Table,
+) -> Option<Names> {
     let holds = table.lists_as_held();
     let name = |entry: &Entry| Name {
         height: entry.height(),
@@ -56,19 +61,19 @@ pub fn names(request: &NamesRequest, epochs: &Epochs, table: &Table) -> Option<N
     let names = table.newest_first().filter_map(|entry| {
         entry.is_delivered.then(|| name(entry)).or_else(|| rival(entry.height()))
     });
-    let (inherited, mut names) = (epochs.inherited().listed(table), names.peekable());
+    let mut names = names.peekable();
     let is_among_them =
         |name: &Name| inherited.last().is_some_and(|last| name.height >= last.height);
     let mut newest = Vec::from_iter(std::iter::from_fn(|| names.next_if(is_among_them)));
-    for &BlockName { height, hash } in &inherited {
+    for &BlockName { height, hash } in inherited {
         let name = Name { height, hash, previous: height.below(), is_held: true };
         match newest.binary_search_by_key(&Reverse(height), |name| Reverse(name.height)) {
             Ok(index) => newest[index] = Name { previous: newest[index].previous, ..name },
             Err(index) => newest.insert(index, name),
         }
     }
-    let (names, closed) = (newest.into_iter().chain(names), epochs.closed().highest_first());
-    let mut page = request.answer((epochs.post(), table.floor()), closed, names)?;
+    let (names, closed) = (newest.into_iter().chain(names), closed.highest_first());
+    let mut page = request.answer((post, table.floor()), closed, names)?;
     request.add_proven(&mut page, table.proven());
     Some(page)
 }

@@ -113,7 +113,9 @@ impl<B: Backend> Mesh<B> {
                 self.epochs.handle_page(now, key, (epoch, page), bytes)
             }
             Frame::NamesRequest(request) => {
-                if let Some(names) = answers::names(&request, &self.epochs, &self.table) {
+                let epoch = (self.epochs.post(), self.epochs.closed());
+                let inherited = self.epochs.inherited().listed(&self.table);
+                if let Some(names) = answers::names(&request, epoch, &inherited, &self.table) {
                     self.multicast.answer(now, from, &Frame::Names(names));
                 }
             }

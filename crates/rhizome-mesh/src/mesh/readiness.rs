@@ -148,7 +148,9 @@ impl<B: Backend> Mesh<B> {
         if poll.hops > 0 && config.roster.standing(from.0) == Standing::Public {
             return;
         }
-        let answer = polls.handle_poll(now, (from.0, poll), epochs, table);
+        let (epoch, inherited) =
+            ((epochs.post(), epochs.closed()), epochs.inherited().listed(table));
+        let answer = polls.handle_poll(now, (from.0, poll), epoch, &inherited, table);
         self.multicast.answer(now, from, &Frame::PollAnswer(answer));
         if poll.hops > 0 {
             self.send_polls(now);

@@ -1,17 +1,16 @@
 //! What this node tells others that it holds, and whether it has what they hold.
 
 use rhizome_multicast::config::READY_WINDOW;
-use rhizome_wire::names::Height;
+use rhizome_wire::names::{BlockName, Height};
 use rhizome_wire::spans::{self, Span};
 use rhizome_wire::wire::MAX_HEIGHTS;
 
-use crate::epochs::Inherited;
 use crate::gate::Gate;
 use crate::table::{Role, Table};
 
 /// The heights at which this node has had blocks, highest first.
 pub(crate) struct Listing {
-    /// It can supply these, if only by hash, or has [inherited](Inherited) their names. A cancel unlists nothing.
+    /// It can supply these, if only by hash, or has inherited their names. A cancel unlists nothing.
     pub held: Vec<Span>,
     /// It cannot supply these.
     pub used: Vec<Span>,
@@ -20,7 +19,7 @@ pub(crate) struct Listing {
 }
 
 impl Listing {
-    pub fn of(table: &Table, inherited: &Inherited) -> Listing {
+    pub fn of(table: &Table, inherited: &[BlockName]) -> Listing {
         let holds = table.lists_as_held();
         let (mut held, mut used, mut entered, mut oldest) =
             (Vec::new(), Vec::new(), 0, Height::ZERO);
@@ -36,7 +35,7 @@ impl Listing {
                 used.push(height);
             }
         }
-        for name in inherited.listed(table) {
+        for name in inherited {
             held.insert(held.partition_point(|&height| height > name.height), name.height);
         }
         let held = spans::of_heights(held.into_iter());
@@ -110,6 +109,6 @@ mod tests {
         let own = fields.sign::<Ristretto>(&me);
         table.list(at(0), own.clone(), None, &mut multicast);
         table.cancel(at(0), own.name(), &mut multicast);
-        assert_eq!(Listing::of(&table, &Inherited::NONE).used, [Height(1)..=Height(1)]);
+        assert_eq!(Listing::of(&table, &[]).used, [Height(1)..=Height(1)]);
     }
 }

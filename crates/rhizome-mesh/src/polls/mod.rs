@@ -24,7 +24,8 @@ use rhizome_multicast::neighbourhood::Neighbourhood;
 use rhizome_multicast::report::NotReady;
 use rhizome_multicast::time::FROZEN_AFTER;
 use rhizome_overlay::{PublicKey, Votes};
-use rhizome_wire::names::Height;
+use rhizome_wire::names::{BlockName, Height};
+use rhizome_wire::spans::Spans;
 use rhizome_wire::wire::{Digest, Poll, PollAnswer, Post};
 
 use self::answer::Answer;
@@ -35,7 +36,6 @@ pub(crate) use self::panel::Office;
 use self::panel::Panel;
 pub(crate) use self::read::Word;
 use self::read::{Asker, Read, STALE_AFTER};
-use crate::epochs::Epochs;
 use crate::table::Table;
 
 /// How often a node polls when nobody waits for the result.
@@ -373,7 +373,8 @@ impl Polls {
         &mut self,
         now: Time,
         (from, Poll { stamp, hops, max_age, is_for_denial, room }): (PeerId, Poll),
-        epochs: &Epochs,
+        (post, closed): (Post, &Spans),
+        inherited: &[BlockName],
         table: &Table,
     ) -> PollAnswer {
         // The asker's own word would bring it nothing.
@@ -385,9 +386,9 @@ impl Polls {
                 is_for_denial,
             );
         }
-        let (listing, post) = (Listing::of(table, epochs.inherited()), epochs.post());
+        let listing = Listing::of(table, inherited);
         let (oldest, mut age) = (listing.oldest, Duration::ZERO);
-        let mut answer = Answer::own(now, listing, table.floor(), epochs.closed());
+        let mut answer = Answer::own(now, listing, table.floor(), closed);
         if hops > 0 {
             let reads =
                 self.reads(now, Time::ZERO).take(if is_for_denial { 1 } else { usize::MAX });
