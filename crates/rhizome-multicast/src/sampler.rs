@@ -75,7 +75,7 @@ impl Sampler {
                 (PathLimit, neighbour.rates.path_limit.map(in_mbit)),
                 (Grant, grant.map(|grant| in_mbit(grant.bits_per_s))),
                 (PeerBacklog, Some(in_ms(neighbour.backlog))),
-                (Penalty, Some(scores.penalty(neighbour.id))),
+                (Penalty, Some(scores.earned_penalty(neighbour.id))),
                 (StripesIn, Some(stripes.0 as f32)),
                 (StripesOut, Some(stripes.1 as f32)),
             ];

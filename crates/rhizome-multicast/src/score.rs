@@ -33,9 +33,9 @@ const USELESS_INTERVAL: Duration = Duration::from_millis(5);
 /// How far ahead of that rate a peer may get before it is replaced. This comes to 8,000 frames: a
 /// whole block with its redundancy, all in vain.
 const USELESS_AHEAD: Duration = Duration::from_secs(40);
-/// How long a peer is *muted* after it has sent too many malformed frames: its headers and manifests go
-/// unread. That stops a forger that cannot be replaced, as a pin or in a small mesh.
-const MUTED_FOR: Duration = Duration::from_secs(16);
+/// A peer may send so many malformed frames, and one a second. After more it is *muted* until that budget is full
+/// again: its headers and manifests go unread. That stops a forger that cannot be replaced, as a pin or in a small mesh.
+const MALFORMED: u32 = 16;
 
 /// Something that a neighbour was seen to do. `Malformed`, `Useless` and `Useful` are about one
 /// frame, `Served`, `Late` and `Withheld` about one generation, and the others about one block.
@@ -102,7 +102,7 @@ impl Default for Score {
             handicap_ms: 0.0,
             lag: 0,
             is_cut_off: false,
-            malformed: Budget::per_second(1, 16),
+            malformed: Budget::per_second(1, MALFORMED),
             muted_until: Time::ZERO,
             useless_until: Time::ZERO,
         }
@@ -133,9 +133,15 @@ impl Scores {
         self.by_peer.get(&peer).map_or(0.0, |score| score.abuse_ms + score.handicap_ms)
     }
 
+    /// The same without what a peer is charged for being untried, which is no fault of its own.
+    pub fn earned_penalty(&self, peer: PeerId) -> f32 {
+        let earned = |score: &Score| score.abuse_ms + score.handicap_ms.min(score.ledger.debt_ms());
+        self.by_peer.get(&peer).map_or(0.0, earned)
+    }
+
     /// The penalty on the operator's scale: 1 for none, and 0 for the one that ends the link.
     pub fn trust(&self, peer: PeerId) -> f32 {
-        (1.0 - self.penalty(peer) / USELESS_MS).max(0.0)
+        (1.0 - self.earned_penalty(peer) / USELESS_MS).max(0.0)
     }
 
     pub fn is_suspect(&self, peer: PeerId) -> bool {
@@ -147,7 +153,7 @@ impl Scores {
         self.by_peer.get(&peer).map_or(0, |score| score.lag)
     }
 
-    /// See [`MUTED_FOR`].
+    /// Whether a peer has lately sent too many malformed frames.
     pub fn is_muted(&self, now: Time, peer: PeerId) -> bool {
         self.by_peer.get(&peer).is_some_and(|score| now < score.muted_until)
     }
@@ -163,7 +169,7 @@ impl Scores {
         let (penalty, debt_ms) = (score.abuse_ms, score.ledger.debt_ms());
         score.abuse_ms = match observation {
             Observation::Malformed if !score.malformed.take(now) => {
-                score.muted_until = now + MUTED_FOR;
+                score.muted_until = now + Duration::from_secs(MALFORMED.into());
                 USELESS_MS
             }
             Observation::Malformed => penalty,

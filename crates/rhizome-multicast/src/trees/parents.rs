@@ -24,8 +24,9 @@ use rhizome_link::Time;
 use rhizome_wire::wire::{Advert, Advertised, STRIPES};
 
 use super::link_cost::{LinkCost, step_ms};
-use super::plausibility::Bounds;
+use super::plausibility::{Bounds, LONGEST_WAY_MS};
 use crate::slot::{PerSlot, Slot, Slots, median};
+use crate::time::LIVE_FOR;
 
 /// How fast the weight of delay, against that of load, grows with the size of the subtree.
 const SIZE_POWER: f32 = 0.6;
@@ -46,10 +47,8 @@ const MAX_HOPS: u8 = 40;
 /// Long enough for a change of distance to reach the descendants that are also neighbours.
 const HOLD: Duration = Duration::from_millis(600);
 /// Route flap damping (RFC 2439): what each withdrawn offer counts against a neighbour, in
-/// milliseconds.
+/// milliseconds. The sum halves in the lifetime of a block.
 const FLAP_MS: f32 = 4.0;
-/// How soon half of the penalty for withdrawn offers decays.
-const FLAP_HALF_LIFE: Duration = Duration::from_secs(4);
 /// How many stripes are taken from a neighbour for no better reason than that it says it is idle.
 const BARGAIN_STRIPES: f32 = 7.0;
 
@@ -151,7 +150,7 @@ impl Parents {
         inputs: &Inputs<'_>,
         rng: &mut impl Rng,
     ) -> Chosen {
-        let decay = 0.5f32.powf(elapsed.div_duration_f32(FLAP_HALF_LIFE));
+        let decay = 0.5f32.powf(elapsed.div_duration_f32(LIVE_FOR));
         self.flapping_ms.iter_mut().for_each(|ms| *ms *= decay);
         for (slot, advert) in inputs.heard.iter() {
             let relay = inputs.links.get(slot).filter(|_| Some(slot) != inputs.producer);
@@ -190,7 +189,11 @@ impl Parents {
                     let gain = cost(current) - best_cost;
                     chosen.is_unsettled |= gain > 0.0;
                     let chance = gain / (prices.step[best.parent] * DAMPING);
-                    Some(if gain > 0.0 && rng.random::<f32>() < chance { best } else { current })
+                    // So long a detour is by way of a suspect further up, and no matter of load.
+                    let is_detour =
+                        current.distance > best.distance.saturating_add(LONGEST_WAY_MS / 4);
+                    let moves = gain > 0.0 && (rng.random::<f32>() < chance || is_detour);
+                    Some(if moves { best } else { current })
                 }
                 (current, best) => current.or(best.map(|(route, _)| route)),
             };

@@ -16,17 +16,15 @@ use rhizome_link::Time;
 
 use super::request::{Kind, Pending, Request, SenderRecord};
 use crate::backend::Backend;
-use crate::neighbours::Neighbour;
+use crate::neighbours::{Neighbour, SILENT_AFTER};
 use crate::time::{LIVE_FOR, ms};
 use crate::transfer::view::{SHORT, TAIL, View};
+use crate::trees::Size;
 
-/// Time for the relays further up the tree to notice a stall and to repair it.
-pub(super) const PATIENCE: Duration = Duration::from_millis(180);
-/// Patience in catch-up, where the sender has a disk to read and live blocks to put first. It does
-/// not apply to a block's tail, where little can be sent twice and the whole block waits for one sender.
-const CATCH_UP: Duration = Duration::from_millis(700);
+/// How many short times the relays further up the tree get, to notice a stall and to repair it.
+pub(super) const PATIENCE: u32 = 3;
 /// The most that queues excuse, because a sender can feign them.
-const MAX_QUEUEING: Duration = Duration::from_millis(150);
+pub(super) const MAX_QUEUEING: Duration = Duration::from_millis(150);
 /// A generation that lacks only this many pieces is waiting for a repair. Also how many generations
 /// must be complete here before a sender that reports none loses its excuse.
 const FEW: usize = 6;
@@ -34,7 +32,7 @@ const FEW: usize = 6;
 /// Why a request is not done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Delay {
-    /// All but a few pieces came, and the sender has yet to hear of it.
+    /// All but a few pieces came, and the sender has yet to hear of it. Or the tree makes a detour.
     Repair,
     /// The request has timed out. The sender may well be honest.
     Late,
@@ -72,7 +70,10 @@ impl<B: Backend> Lateness<'_, B> {
         let is_at_fault =
             view.is_live() && view.now > due.max(self.excused_until() + delays) + short;
         if !is_at_fault && view.now <= due + self.patience() {
-            return self.repair_time().map(|remaining| (remaining, Delay::Repair));
+            return self
+                .repair_time()
+                .or_else(|| self.detour_time(due))
+                .map(|remaining| (remaining, Delay::Repair));
         }
         let delay = if is_at_fault && sender.served == 0 { Delay::Withheld } else { Delay::Late };
         let wait = if is_at_fault { SHORT } else { short };
@@ -106,6 +107,14 @@ impl<B: Backend> Lateness<'_, B> {
         }
     }
 
+    /// How much longer than a short time a small block's generation will take, although it is on schedule. A near
+    /// peer may have it already, since trees share the load and do not all take the shortest way.
+    fn detour_time(&self, due: Time) -> Option<Duration> {
+        let &Lateness { view, generation, neighbour, .. } = self;
+        let is_awaited = is_cheap(view) && view.block.generation(generation).rank() == 0;
+        (due - view.now).checked_sub(short(view, neighbour)).filter(|_| is_awaited)
+    }
+
     /// A sender is excused until it reports having most of the generation, and again once half has come.
     /// A backlog on its uplink excuses one that has delivered before. Nothing excuses one that reports no
     /// generation at all while this node has several.
@@ -128,14 +137,17 @@ impl<B: Backend> Lateness<'_, B> {
         let &Lateness { view, generation, pending, request, neighbour, .. } = self;
         let is_coming =
             pending.claimed_at != Time::MAX || view.block.generation(generation).is_half_full();
-        let short = if is_coming { SHORT } else { short(view, neighbour) };
+        // Queues further up the tree grow for as long as the producer sends.
+        let queues = view.seeding_time(view.block.sources()) / PATIENCE;
+        let short = if is_coming { SHORT } else { queues.clamp(short(view, neighbour), SHORT) };
         if !view.is_live() {
-            if view.block.lacking() <= TAIL { PATIENCE } else { CATCH_UP }
+            // The sender has a disk to read and live blocks to put first, but a whole block waits for its tail.
+            if view.block.lacking() <= TAIL { SHORT * PATIENCE } else { SILENT_AFTER }
         } else if view.is_out(request.sender) {
             short
         } else {
             let is_awaited = !view.peers.requested_by(generation).is_empty();
-            let patience = short * if is_awaited { 2 } else { 3 };
+            let patience = short * (PATIENCE - u32::from(is_awaited));
             if view.is_in_tail() {
                 patience.min(view.time_for_a_try(neighbour.link.rtt))
             } else {
@@ -160,6 +172,11 @@ impl<B: Backend> Lateness<'_, B> {
 /// round trip over the least.
 pub(super) fn queueing(sender: &Neighbour) -> Duration {
     (sender.link.rtt.saturating_sub(sender.link.min_rtt) * 2).min(MAX_QUEUEING)
+}
+
+/// Whether a generation that comes twice costs little beside the time that it saves.
+pub(super) fn is_cheap<B: Backend>(view: &View<'_, B>) -> bool {
+    view.is_before_deadline() && view.block.root().1 == Size::Small
 }
 
 /// Time for so many rounds of feedback that all are lost less than once in a hundred times, up to [`SHORT`].

@@ -31,7 +31,7 @@ use rhizome_wire::wire::{Advertised, STRIPES, piece_wire_bytes};
 use self::feedback_timers::FeedbackTimers;
 pub(super) use self::feedback_timers::Repeats;
 use self::lag::Lags;
-use self::lateness::{Delay, Lateness, PATIENCE};
+use self::lateness::{Delay, Lateness, MAX_QUEUEING, PATIENCE, is_cheap};
 use self::owed::{Claims, has_to_send};
 use self::request::{Kind, Pending, Request, SenderRecord};
 use self::source::{Source, best_source};
@@ -50,9 +50,6 @@ use crate::time::{in_ms, ms};
 const CATCH_UP_HEADROOM: f32 = 1.15;
 /// The most *hedges* of one generation: requests to earlier senders that stand beside the newest.
 const MAX_HEDGES: usize = 4;
-/// From this long after the producer should have finished sending, and until the deadline, a late
-/// request is kept as a hedge when a new one is made.
-const HEDGE_AFTER: Duration = Duration::from_millis(150);
 /// A pull that is older than this takes no place in its sender's window, so that a block which the sender
 /// cannot supply does not hold up the others.
 const IN_WINDOW_FOR: Duration = Duration::from_millis(1500);
@@ -464,8 +461,11 @@ impl Download {
         let pending = &mut self.generations[generation];
         pending.late.insert(old.sender);
         let seeded = view.at_root(view.block.sources());
-        let is_overdue = view.is_before_deadline() && view.age() > Some(seeded + HEDGE_AFTER);
-        if (is_overdue || pending.late.len() >= 2) && pending.hedges.len() < MAX_HEDGES {
+        let is_overdue = view.is_before_deadline() && view.age() > Some(seeded + MAX_QUEUEING);
+        // So it does while a small block is pulled from afar: the old sender may be served within that round trip.
+        let is_gamble = is_cheap(view) && view.rtt(source.slot) > SHORT / 2;
+        if (is_gamble || is_overdue || pending.late.len() >= 2) && pending.hedges.len() < MAX_HEDGES
+        {
             pending.hedges.insert(old.sender);
             review.counters.hedges += 1;
         }
@@ -480,7 +480,7 @@ impl Download {
 
         // A brief outage is no reason to leave a parent, since the next would have outages too.
         let heard = view.neighbours.get(old.sender).map(|neighbour| neighbour.link.last_heard);
-        let is_failing = sender.fails() || heard.is_some_and(|at| view.now - at > PATIENCE);
+        let is_failing = sender.fails() || heard.is_some_and(|at| view.now - at > SHORT * PATIENCE);
         let failed = stalled && is_failing && old.kind != Kind::Pull { failed: false };
         self.pull(view, generation, source, failed, review);
         if failed && self.senders[source.slot].served > 0 {
