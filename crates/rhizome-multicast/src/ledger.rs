@@ -8,10 +8,11 @@
 
 use rhizome_link::Time;
 
-use crate::time::{LIVE_FOR, ms};
-use crate::trees::LONGEST_WAY_MS;
+use crate::time::{LIVE_FOR, Timer};
 
-/// A *round* ends once so many generations were served or late, and half of the longest way has passed.
+/// From this penalty on a peer is a *suspect*: it leaves all trees, and the ranks that it claims are not trusted.
+pub(crate) const SUSPECT_MS: f32 = 100.0;
+/// A *round* ends once so many generations were served or late, and as many upkeeps as [`ROUNDS`] have passed.
 const ROUND_GENERATIONS: u32 = 6;
 /// Lateness is the mean of about this many rounds.
 const ROUNDS: u8 = 4;
@@ -59,9 +60,9 @@ impl Ledger {
         self.late_at = now;
     }
 
-    /// Makes the neighbour as dear as the longest way down a tree. Strikes that come together count once.
+    /// Makes the neighbour a suspect for two half-lives. Strikes that come together count once.
     pub fn strike(&mut self, now: Time) {
-        let debt_ms = f32::from(LONGEST_WAY_MS);
+        let debt_ms = 4.0 * SUSPECT_MS;
         self.strikes += u32::from(self.debt_ms < debt_ms / 2.0);
         (self.debt_ms, self.faded_at) = (debt_ms, now);
     }
@@ -77,7 +78,7 @@ impl Ledger {
 
         let generations = self.late.saturating_add(self.served);
         if generations < ROUND_GENERATIONS
-            || now - self.round_at < ms(f32::from(LONGEST_WAY_MS / 2))
+            || now - self.round_at < Timer::Upkeep.period() * ROUNDS.into()
             || heard_at < self.late_at
         {
             return false;
@@ -159,7 +160,7 @@ mod tests {
                 node.suspects().is_empty()
             })
         });
-        assert_eq!(seconds, [Some(31), Some(62)]);
+        assert_eq!(seconds, [Some(32), Some(64)]);
     }
 
     #[test]

@@ -15,17 +15,14 @@ use rhizome_link::{Budget, PeerId, Time};
 use rhizome_overlay::{PublicKey, Roster};
 use rhizome_trace::{Decision, Quantity, Recorder};
 
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, SUSPECT_MS};
 use crate::neighbours::Neighbours;
 use crate::slot::median;
+use crate::time::ON_TIME;
 
-/// From this penalty on a peer is a *suspect*: it leaves all trees, and the ranks that it claims are not trusted.
-const SUSPECT_MS: f32 = 100.0;
 /// At this much abuse a peer is replaced.
 const USELESS_MS: f32 = 600.0;
-/// The time in which new links settle.
-const ROUND: Duration = Duration::from_millis(1400);
-/// The most peers that are replaced in a [`ROUND`] for their conduct in blocks. If more seem to deserve it,
+/// The most peers that are replaced within a block's promised time for their conduct in blocks. If more seem to deserve it,
 /// the fault may be this node's own, and it needs the rest while the new links settle.
 const MOST_REPLACED: usize = 2;
 /// A peer may send one useless frame in each such interval, and one more for each useful frame.
@@ -212,7 +209,7 @@ impl Scores {
                 score.abuse_ms = USELESS_MS.next_down();
                 return false;
             };
-            *until = now + ROUND;
+            *until = now + ON_TIME;
         }
         score.abuse_ms = USELESS_MS / 2.0;
         true

@@ -22,7 +22,6 @@ mod request;
 mod source;
 
 use std::ops::Range;
-use std::time::Duration;
 
 use rhizome_link::{Pacer, PeerId, Time};
 use rhizome_trace::{Event, Way};
@@ -42,7 +41,7 @@ use crate::neighbours::Neighbour;
 use crate::report::Counters;
 use crate::score::Observation;
 use crate::slot::{PerSlot, Slot, SlotSet, Slots};
-use crate::time::{in_ms, ms};
+use crate::time::{ON_TIME, in_ms, ms};
 
 /// Catch-up pulls count this many times their size against the downlink's pacer, to keep clear of
 /// its limit. An overflow would make senders slow down and add redundancy, for the next live block
@@ -50,9 +49,6 @@ use crate::time::{in_ms, ms};
 const CATCH_UP_HEADROOM: f32 = 1.15;
 /// The most *hedges* of one generation: requests to earlier senders that stand beside the newest.
 const MAX_HEDGES: usize = 4;
-/// A pull that is older than this takes no place in its sender's window, so that a block which the sender
-/// cannot supply does not hold up the others.
-const IN_WINDOW_FOR: Duration = Duration::from_millis(1500);
 
 /// What the reviews of all blocks share.
 pub struct Review<'a> {
@@ -355,14 +351,15 @@ impl Download {
             && view.peers.peers().iter().any(|slot| !view.peers.has_enough(slot))
     }
 
-    /// Counts the open pulls against their senders' windows.
+    /// Counts the open pulls against their senders' windows. An old pull takes no place, so that a block which
+    /// the sender cannot supply does not hold up the others.
     fn take_windows<B: Backend>(&mut self, view: &View<'_, B>, windows: &mut PerSlot<usize>) {
         let is_shut_out = |slot| windows[slot] == 0 && view.peers.has_enough(slot);
         let mut requests = self.generations.iter().filter_map(|pending| pending.request).peekable();
         if requests.peek().is_none() && view.peers.peers().iter().any(is_shut_out) {
             self.deferred_at = view.now;
         }
-        for request in requests.filter(|request| view.now - request.at < IN_WINDOW_FOR) {
+        for request in requests.filter(|request| view.now - request.at < ON_TIME) {
             windows[request.sender] = windows[request.sender].saturating_sub(1);
         }
     }
