@@ -352,7 +352,10 @@ impl<B: Backend> Transfer<B> {
             self.download.handle_piece(&view, slot, generation);
             self.download.handle_change(&view, generation, change);
         }
-        if head.last_run && !self.assembly.is_complete(generation) {
+        if head.last_run
+            && !self.assembly.is_complete(generation)
+            && !self.view(now, around).can_wait(generation, slot)
+        {
             self.download.feedback().await_last_run(now, slot, generation, sender.run_settles_at());
         }
         counted.map(|(ticket, _)| ticket)
@@ -372,7 +375,7 @@ impl<B: Backend> Transfer<B> {
     }
 
     /// A generation's verified rank has risen. At full rank it is decoded, and below that it is
-    /// queued for the peers that request it.
+    /// queued for the peers that request it. A run that falls short, and takes two batches, is recoded as one.
     pub fn rank_rose(
         &mut self,
         now: Time,
@@ -382,7 +385,10 @@ impl<B: Backend> Transfer<B> {
     ) {
         let state = self.assembly.generation(generation);
         let Some(rows) = state.decodable_rows() else {
-            return self.offer_to_all(now, generation, around, &mut out.uplink);
+            if state.rank() == state.verified_rank() || state.rank() == state.shape().pieces {
+                self.offer_to_all(now, generation, around, &mut out.uplink);
+            }
+            return;
         };
         let (block, shape) = (self.assembly.id(), state.shape());
         let task = Task::Decode { block, generation, shape, rows };

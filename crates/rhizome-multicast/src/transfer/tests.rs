@@ -337,6 +337,40 @@ fn the_last_few_pieces_are_taken_from_a_peer_that_is_nearer_than_the_parent() {
 }
 
 #[test]
+fn a_shortfall_is_reported_at_once_only_if_a_peer_or_the_blocks_end_waits_for_it() {
+    let is_reported = |generation, is_requested| {
+        let mut node = Node::live_at_pace(8);
+        node.hear(NEAR, &node.feedback(vec![RankReport::new(0, false, is_requested)]));
+        for _ in 0..7 {
+            let (now, uplink) = (node.now(), &mut node.out.uplink);
+            node.transfer.queue_feedback(now, Duration::ZERO, &node.around, uplink, &mut node.rng);
+            node.now_ms += 1;
+        }
+        node.receive(PARENT, generation, 30, true);
+        node.transfer.poll_timeout() <= at(node.now_ms + 2)
+    };
+    assert!(!is_reported(0, false));
+    assert!(is_reported(0, true) && is_reported(GENERATIONS - STRIPES, false));
+}
+
+#[test]
+fn a_short_run_is_recoded_once_all_of_it_is_verified_and_a_whole_one_sooner() {
+    let sent = |counted| {
+        let mut node = Node::live();
+        let header = node.transfer.block().header();
+        let manifest = Manifest::sign::<Ristretto>(&identity(PRODUCER), header, 0, vec![0; 1024]);
+        let (now, opened) = (node.now(), Opened { manifest, commitments: None });
+        node.transfer.add_manifest(now, 0, opened, &node.around, &mut node.out.uplink);
+        node.hear(NEAR, &node.feedback(vec![RankReport::new(0, true, true)]));
+        assert!((0..20).all(|piece| add_zeros(&mut node, piece, 1)));
+        node.receive(PARENT, 0, counted, false);
+        node.transfer.rank_rose(now, 0, &node.around, &mut node.out);
+        node.send()
+    };
+    assert_eq!([20, 30, 32].map(sent), [20, 0, 20]);
+}
+
+#[test]
 fn when_the_block_is_overdue_the_old_request_stands_until_one_of_the_two_is_answered() {
     let mut node = Node::live();
     node.now_ms += 600;

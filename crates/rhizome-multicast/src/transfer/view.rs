@@ -19,8 +19,8 @@ use crate::trees::{Forest, LONGEST_WAY_MS, USUAL_TREE_DELAY_MS};
 
 /// A live block should be everywhere by this age, which leaves time to store it.
 pub(super) const DEADLINE: Duration = Duration::from_millis(1250);
-/// The time left before the deadline is divided among this many tries at a generation.
-const TRIES: f32 = 3.0;
+/// The time that is left should hold this many tries at a generation.
+pub(super) const TRIES: f32 = 3.0;
 /// Time for a few rounds of feedback, so that the loss of one or two causes no timeout.
 pub(super) const SHORT: Duration = Duration::from_millis(60);
 /// A node has *news* each time that it completes one in this many of a block's generations.
@@ -139,6 +139,16 @@ impl<'a, B: Backend> View<'a, B> {
     pub fn time_for_a_try(&self, delay: Duration) -> Duration {
         let Some(age) = self.age() else { return Duration::MAX };
         DEADLINE.saturating_sub(age + delay).div_f32(TRIES)
+    }
+
+    /// Whether a generation's repair by this sender needs no haste: no peer waits for the generation, and
+    /// the rest of the block takes longer than several rounds of periodic feedback.
+    pub fn can_wait(&self, generation: usize, sender: Slot) -> bool {
+        let later = self.block.sources().saturating_sub(generation).min(self.block.lacking());
+        let round = || self.rtt(sender) + self.feedback_period();
+        self.is_before_deadline()
+            && self.peers.requested_by(generation).is_empty()
+            && self.seeding_time(later) > round().mul_f32(TRIES)
     }
 
     /// Whether the block is live and can still be on time.

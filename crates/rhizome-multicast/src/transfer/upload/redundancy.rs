@@ -12,14 +12,14 @@
 //! a whole continent, is expensive. Most links are short, so heavy redundancy on the few long ones
 //! saves most of the delay for few bytes.
 
+use crate::transfer::view::TRIES;
+
 /// What a repair costs in pieces even if nobody waits for it: feedback, and a batch to verify.
 const REPAIR_PIECES: f32 = 5.0;
 /// A relay that has waited this long for a core during a block counts each piece twice.
 const STARVED_MS: f32 = 30.0;
 /// What a repair costs in pieces if only CPU counts.
 const LEAST_PRICE: f32 = 3.0;
-/// A delay does little harm if there is time for this many rounds of repair.
-const REPAIR_ROUNDS: f32 = 3.0;
 /// Even with time to spare, this share of a repair's delay is counted, because the time that is
 /// left is only an estimate.
 const LEAST_URGENCY: f32 = 0.2;
@@ -53,11 +53,11 @@ pub(super) struct Receiver {
 /// `piece_ms` of delay:
 ///
 /// ```text
-/// urgency = 1 − slack / (REPAIR_ROUNDS × repair), kept between LEAST_URGENCY and 1
+/// urgency = 1 − slack / (TRIES × repair), kept between LEAST_URGENCY and 1
 /// price   = REPAIR_PIECES + urgency × repair / piece
 /// ```
 pub(super) fn repair_price(repair_ms: f32, slack_ms: f32, piece_ms: f32) -> f32 {
-    let urgency = (1.0 - slack_ms / (repair_ms * REPAIR_ROUNDS).max(1.0)).clamp(LEAST_URGENCY, 1.0);
+    let urgency = (1.0 - slack_ms / (repair_ms * TRIES).max(1.0)).clamp(LEAST_URGENCY, 1.0);
     REPAIR_PIECES + urgency * repair_ms / piece_ms
 }
 
