@@ -156,13 +156,14 @@ impl<B: Backend> Lateness<'_, B> {
         }
     }
 
-    /// How long the repair will take, if the sender's run has ended a few pieces short.
+    /// How long the repair will take, if the sender's run has ended a few pieces short and that matters.
     fn repair_time(&self) -> Option<Duration> {
         let &Lateness { view, generation, request, neighbour, .. } = self;
         let state = view.block.generation(generation);
         let last = state.last_arrival().filter(|last| last.at > request.at)?;
         let is_short = view.now >= neighbour.run_settles_at()
-            && (last.last_run || state.shape().pieces - state.rank() <= FEW);
+            && (last.last_run || state.shape().pieces - state.rank() <= FEW)
+            && !view.can_wait(generation, request.sender);
         // Where delays wander, a peer that is only a little nearer often loses the race with the repair.
         is_short.then(|| last.at + neighbour.link.rtt - (view.now + view.wander / 2))
     }
