@@ -19,6 +19,7 @@ pub mod report;
 pub mod scenario;
 pub mod shaper;
 pub mod sim;
+pub mod votes;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 

@@ -31,6 +31,8 @@ pub enum Fact {
     Run { setting: Setting, payloads: bool, retain_blocks: usize, bound_ms: Option<f64> },
     /// The p99 of all owed deliveries should be at most this, inside the envelope or not.
     Aimed { p99_ms: f64 },
+    /// The p99 of the owed votes' time beyond their one-way delay should be at most this.
+    VotesAimed { p99_ms: f64 },
     /// A member of the roster. It runs from the beginning unless a record stops it.
     Node { node: NodeId, city: String, continent: String, role: Role },
     /// The roster has no address for a node, which is hidden or a follower. So it is nobody's witness.
@@ -105,6 +107,17 @@ pub enum Fact {
     Disputed { node: NodeId, height: u64, hashes: [Hash; 2] },
     /// A request for the block with this hash, at the time it began.
     FetchedByHash { node: NodeId, height: u64, hash: Hash, took_us: u64, answer: Answer },
+    /// A call that sends a vote to all other members, at the time it began.
+    Voted { node: NodeId, number: u32, accepted: bool },
+    /// All that a node's client has read from one member: each vote's number and time on the run's clock, and how
+    /// many more had `wrong` bytes.
+    VotesHeard {
+        node: NodeId,
+        from: NodeId,
+        one_way_us: u64,
+        arrivals: Vec<(u32, u64)>,
+        wrong: u64,
+    },
     /// A node's neighbours, as it lists them. Read before each partition, to know who gets its
     /// grace.
     Neighbours { node: NodeId, peers: Vec<NodeId> },

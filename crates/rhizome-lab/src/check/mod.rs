@@ -30,6 +30,7 @@ mod recovers;
 mod right_bytes;
 mod stable;
 mod stake;
+mod votes;
 mod watermark;
 mod witnesses;
 
@@ -88,6 +89,18 @@ pub fn judge(mut records: Vec<Record>) -> Report {
     }
     let slowest = suspects.iter().min_by(|a, b| b.ms.total_cmp(&a.ms));
 
+    let (votes, votes_finding) = votes::judge(&records).unzip();
+    let mut limits = vec![
+        ("neighbours", neighbours::judge(&history)),
+        ("footprint", footprint::judge(&history, &usage)),
+        ("confirmed", confirmed::judge(&history)),
+        ("arrives", arrives::judge(&links, &owed)),
+        ("deadline", deadline::judge(&history, &links, &owed)),
+        ("up-to-date", up_to_date),
+        ("ready", ready),
+    ];
+    limits.extend(votes_finding.map(|finding| ("votes", finding)));
+
     let latency_ms = on_time::latency(&history, &owed);
     Report {
         setting: history.setting,
@@ -125,15 +138,8 @@ pub fn judge(mut records: Vec<Record>) -> Report {
             ("recovers", recovers),
             ("polite", polite::judge(&queues)),
         ],
-        limits: vec![
-            ("neighbours", neighbours::judge(&history)),
-            ("footprint", footprint::judge(&history, &usage)),
-            ("confirmed", confirmed::judge(&history)),
-            ("arrives", arrives::judge(&links, &owed)),
-            ("deadline", deadline::judge(&history, &links, &owed)),
-            ("up-to-date", up_to_date),
-            ("ready", ready),
-        ],
+        limits,
+        votes,
         queues,
         warnings,
     }

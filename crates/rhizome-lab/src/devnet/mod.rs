@@ -202,6 +202,7 @@ impl<'a> Devnet<'a> {
         if let Some((machine, baseline)) = measuring {
             self.note_totals(&recorder, machine, &baseline, say);
         }
+        recorder.note_votes(plan);
         let is_running = |node: NodeId| self.nodes[node as usize].is_running();
         records.extend(recorder.finish(is_running));
         records.push(Record { at_us: self.clock.micros(Instant::now()), fact: Fact::Ended });
@@ -228,6 +229,11 @@ impl<'a> Devnet<'a> {
                     (self.plan.position, self.plan.blocks.clone(), self.start);
                 recorder
                     .give_position(api.clone(), move || plan.told(&blocks, node, start.elapsed()));
+            }
+            if let Some(votes) =
+                self.plan.votes.as_ref().filter(|_| self.plan.node(node).is_voter())
+            {
+                recorder.vote(node, &api, votes, self.start);
             }
             recorder.follow(node, api, self.plan.node(node).disputes);
         }

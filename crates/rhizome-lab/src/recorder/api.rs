@@ -5,9 +5,11 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use rhizome_node::{TokenFile, TokenHint};
 use rhizome_trace::Trace;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use ureq::http::Response;
 use ureq::{Agent, Body, RequestBuilder};
 
@@ -163,8 +165,42 @@ impl Api {
         &self,
         limit: Option<Duration>,
     ) -> Option<impl Iterator<Item = serde_json::Result<Event>> + use<>> {
-        let response =
-            self.get("/v1/deliveries", limit).ok().filter(|response| response.status() == 200)?;
+        self.stream("/v1/deliveries", limit)
+    }
+
+    /// Sends a vote to all, and returns whether the node took it on.
+    pub(super) fn vote(&self, topic: &str, data: &[u8]) -> bool {
+        let request = self.agent.post(self.url(&format!("/v1/messages/{topic}")));
+        let request = bearing(request, self.token_for_changes());
+        let response = request.config().timeout_global(Some(PATIENCE)).build().send(data);
+        response.is_ok_and(|response| response.status() == 202)
+    }
+
+    /// The sender and the data of each vote that arrives. Data that is not base64 is given as empty.
+    pub(super) fn votes(
+        &self,
+        topic: &str,
+    ) -> Option<impl Iterator<Item = (Hash, Vec<u8>)> + use<>> {
+        #[derive(Deserialize)]
+        struct Message {
+            from: Hash,
+            data: String,
+        }
+        let messages = self.stream(&format!("/v1/messages/{topic}"), None)?.flatten();
+        Some(
+            messages.map(|Message { from, data }| {
+                (from, BASE64_STANDARD.decode(data).unwrap_or_default())
+            }),
+        )
+    }
+
+    /// The data of a route's server-sent events.
+    fn stream<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        limit: Option<Duration>,
+    ) -> Option<impl Iterator<Item = serde_json::Result<T>> + use<T>> {
+        let response = self.get(path, limit).ok().filter(|response| response.status() == 200)?;
         let lines =
             BufReader::new(response.into_body().into_reader()).lines().map_while(Result::ok);
         Some(lines.filter_map(|line| Some(serde_json::from_str(line.strip_prefix("data:")?))))
@@ -199,8 +235,7 @@ impl Api {
 
     fn put(&self, path: &str, body: &[u8], limit: Duration) -> Result<Response<Body>, ureq::Error> {
         let send = || {
-            let own = || self.named_token.get().or(self.own_token.as_ref())?.read().ok();
-            let request = bearing(self.agent.put(self.url(path)), self.token.clone().or_else(own));
+            let request = bearing(self.agent.put(self.url(path)), self.token_for_changes());
             request.config().timeout_global(Some(limit)).build().send(body)
         };
         let mut response = send()?;
@@ -213,6 +248,11 @@ impl Api {
             return send();
         }
         Ok(response)
+    }
+
+    fn token_for_changes(&self) -> Option<String> {
+        let own = || self.named_token.get().or(self.own_token.as_ref())?.read().ok();
+        self.token.clone().or_else(own)
     }
 
     fn authorised<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {

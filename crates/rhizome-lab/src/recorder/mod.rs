@@ -9,6 +9,7 @@ mod clock;
 mod follow;
 mod inspect;
 mod publish;
+mod votes;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -23,6 +24,7 @@ use self::follow::Follower;
 use crate::lock;
 use crate::plan::{BlockPlan, Disputes, NodeId};
 use crate::record::{Fact, Record};
+use crate::votes::Heard;
 use rhizome_mesh::PublicKey;
 
 const POSITION_POLL: Duration = Duration::from_millis(20);
@@ -33,6 +35,7 @@ pub struct Recorder {
     shared: Arc<Shared>,
     records: Receiver<Record>,
     followers: Vec<Arc<Follower>>,
+    heard: Vec<(NodeId, Arc<Mutex<Heard>>)>,
 }
 
 struct Shared {
@@ -62,7 +65,7 @@ impl Recorder {
             calls_under_way: Mutex::default(),
             finished: AtomicBool::new(false),
         };
-        Self { shared: Arc::new(shared), records, followers: Vec::new() }
+        Self { shared: Arc::new(shared), records, followers: Vec::new(), heard: Vec::new() }
     }
 
     /// Follows a node from now on, through all its restarts. It need not be running yet.

@@ -41,6 +41,8 @@ pub struct Report {
     pub latency_ms: Latency,
     /// Over the blocks, the time until honest members with two thirds of all the stake had delivered.
     pub two_thirds_of_stake_ms: Option<Spread>,
+    /// How the votes fared, if there were any.
+    pub votes: Option<VoteFigures>,
     /// The height and node of the slowest delivery among those that broke `recovers`, or else
     /// `on-time`, or else among all.
     pub slowest: Option<(u64, NodeId)>,
@@ -78,6 +80,19 @@ pub struct Report {
     pub warnings: Vec<String>,
     /// What only the page shows.
     pub detail: Detail,
+}
+
+/// The time that owed votes took beyond their one-way delay. One that never arrived is infinite.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct VoteFigures {
+    /// Of all but each sender's first.
+    pub beyond_delay_ms: Option<Spread>,
+    /// Of the first, which waits a round trip for its ticket.
+    pub first_beyond_delay_ms: Option<Spread>,
+    /// How many never arrived, counted for each addressee.
+    pub missing: usize,
+    /// How many calls to send failed.
+    pub refused: usize,
 }
 
 /// IP packets, counted outside the node.
@@ -325,6 +340,7 @@ impl Report {
             "blocks": self.blocks,
             "latency_ms": latency,
             "two_thirds_of_stake_ms": spread(self.two_thirds_of_stake_ms),
+            "votes": self.votes,
             "missing": self.missing,
             "received_ratio": spread(self.received_ratio),
             "sent_ratio": spread(self.sent_ratio),

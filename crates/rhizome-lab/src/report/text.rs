@@ -38,6 +38,10 @@ impl Display for Report {
             )?;
         }
         row(f, "to two thirds of the stake", self.two_thirds_of_stake_ms, 0)?;
+        if let Some(votes) = self.votes {
+            row(f, "votes beyond the delay, ms", votes.beyond_delay_ms, 0)?;
+            row(f, "  each sender's first", votes.first_beyond_delay_ms, 0)?;
+        }
         row(f, "received / block size", self.received_ratio, 3)?;
         row(f, "sent / block size", self.sent_ratio, 3)?;
         row(f, "CPU a block, ms", self.cpu_ms_per_block, 0)?;

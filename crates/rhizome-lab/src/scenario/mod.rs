@@ -7,6 +7,7 @@ mod place;
 mod resolve;
 mod stakes;
 mod timeline;
+mod votes;
 
 use std::path::PathBuf;
 
@@ -18,6 +19,7 @@ use serde::Deserialize;
 pub use self::lines::{Bottleneck, Told};
 pub use self::options::Options;
 pub use self::stakes::{HostileAmong, Stakes};
+pub use self::votes::Votes;
 use crate::hostile::Kind;
 use crate::map::MapError;
 use crate::network::{Change, FlowKind};
@@ -103,6 +105,8 @@ pub struct Scenario {
     pub askers: String,
     /// What all links are like. Loss is 30 % unless it says otherwise.
     pub links: Change,
+    /// The votes that go beside the blocks; by default none.
+    pub votes: Option<Votes>,
     /// Nodes that differ from the others.
     #[serde(rename = "group")]
     pub groups: Vec<Group>,
@@ -150,6 +154,7 @@ impl Default for Scenario {
             hostile_kinds: Vec::new(),
             askers: "all".into(),
             links: Change::default(),
+            votes: None,
             groups: Vec::new(),
             bottlenecks: Vec::new(),
             faults: Vec::new(),

@@ -17,6 +17,8 @@ const DEFAULT_LOSS: f64 = 0.3;
 const MAX_NODES: usize = 60_000;
 /// How long a run waits for its last block: the longest deadline of `on-time`, and a little more.
 const BLOCK_WAIT: Duration = Duration::from_secs(16);
+/// How long it goes on after its last vote.
+const VOTE_WAIT: Duration = Duration::from_secs(5);
 /// How long it waits after a fault: the deadline of `catch-up`, and a little more.
 const RECOVERY_WAIT: Duration = Duration::from_secs(61);
 
@@ -32,7 +34,10 @@ impl Scenario {
         let timeline = Timeline::new(&self.faults, warmup, &mut placement)?;
 
         let last_block = blocks.last().map_or(warmup, |block| block.at);
-        let quiet = last_block.max(timeline.last_change);
+        let votes =
+            self.votes.as_ref().map(|votes| votes.resolve(&blocks, &placement)).transpose()?;
+        let votes_end = votes.as_ref().and_then(|votes| Some(votes.at(votes.last)? + VOTE_WAIT));
+        let quiet = last_block.max(timeline.last_change).max(votes_end.unwrap_or_default());
         let disturbed = !timeline.steps.is_empty() || !timeline.partitions.is_empty();
         let plan = Plan {
             seed: self.seed,
@@ -46,6 +51,7 @@ impl Scenario {
             position: self.position_plan()?,
             probes: self.probes,
             blocks,
+            votes,
             conditions: checked(self.links)?
                 .applied_to(Conditions { loss: DEFAULT_LOSS, ..Conditions::default() }),
             link_rules: timeline.link_rules,

@@ -34,6 +34,7 @@ mod process;
 mod router;
 mod store;
 pub mod trace;
+mod voter;
 mod world;
 
 use std::collections::BTreeMap;
