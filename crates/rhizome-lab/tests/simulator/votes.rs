@@ -8,7 +8,8 @@ use crate::{assert_held, play, scenario};
 fn figures(text: &str) -> VoteFigures {
     let scenario = scenario(text);
     let run = play(&scenario, Arithmetic::Hollow, 1);
-    let votes = assert_held(&scenario, &run, &["votes", "on-time"]).votes.expect("a run with votes");
+    let votes =
+        assert_held(&scenario, &run, &["votes", "on-time"]).votes.expect("a run with votes");
     assert_eq!((votes.missing, votes.refused), (0, 0));
     votes
 }

@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
+use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
 use crate::network::{Answer, Network, Node, eventually, noise};
+use crate::python::lacks_python;
 
 fn key(node: &Node) -> String {
     node.get("/v1/status").json()["key"].as_str().unwrap().to_owned()
@@ -47,6 +49,41 @@ fn a_message_reaches_its_addressees_on_its_topic_once_across_restarts_of_either_
     assert!(second.next() == sent && third.next() == sent);
     let metrics = String::from_utf8(network.nodes[2].get("/metrics").body).unwrap();
     assert!(metrics.contains("rhizome_messages_received_total 1\n"), "{metrics}");
+}
+
+/// The listener at the end plays a node that takes a message and dies before it answers.
+#[test]
+fn the_python_client_sends_and_reads_and_never_repeats_a_call_that_may_have_been_taken() {
+    const SCRIPT: &str = r#"
+import socket, sys, threading, time
+from client import Node
+sender, receiver = (Node(api, patience=5) for api in sys.argv[1:])
+data = bytes(range(256)) * 256
+def send():
+    while True:
+        sender.send("t", data, to=receiver.status()["key"])
+        time.sleep(0.3)
+threading.Thread(target=send, daemon=True).start()
+assert next(receiver.messages("t")) == (sender.status()["key"], data)
+
+listener, calls = socket.create_server(("127.0.0.1", 0)), []
+def hang_up():
+    while True:
+        with listener.accept()[0] as connection:
+            calls.append(connection.recv(1000))
+threading.Thread(target=hang_up, daemon=True).start()
+Node("%s:%d" % listener.getsockname(), patience=5).send("t", b"once")
+assert len(calls) == 1
+"#;
+    if lacks_python() {
+        return;
+    }
+    let network = Network::ready(2);
+    let mut python = Command::new("python3");
+    python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples"));
+    let apis = network.nodes.iter().map(|node| node.files.api.to_string());
+    let output = python.args(["-B", "-c", SCRIPT]).args(apis).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
 
 #[test]

@@ -72,8 +72,7 @@ struct Voter {
 impl Voter {
     /// Whether parts have just failed by these relays. Those may pass on hellos alone, so others get their chance first.
     fn has_failed_by(&self, now: Time, way: Way) -> bool {
-        let is_newly_lost = self.outbound.is_lost(now) && !self.outbound.is_absent(now);
-        is_newly_lost && way == self.way && way != Way::Straight
+        self.outbound.is_newly_lost(now) && way == self.way && way != Way::Straight
     }
 }
 

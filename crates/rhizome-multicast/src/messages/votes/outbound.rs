@@ -23,6 +23,8 @@ const MAX_PENDING: usize = 1024;
 const SPREAD: Duration = Duration::from_millis(60);
 /// The time between the parts of a coded vote, which makes about 90 Mbit/s.
 const CODED_GAP: Duration = Duration::from_micros(100);
+/// While the member is silent a vote's last parts go one at a time, so that no outage uses them up within its lifetime.
+const RESERVE: usize = 40;
 /// A member that leaves packets unanswered for this long is sought by every way.
 const SEEK_AFTER: Duration = Duration::from_millis(700);
 /// After this long it is sent nothing but hellos. The kernel charges the socket for datagrams to a dead host.
@@ -117,8 +119,9 @@ impl Outbound {
         now >= self.unanswered_since + SEEK_AFTER
     }
 
-    pub fn is_absent(&self, now: Time) -> bool {
-        now >= self.unanswered_since + ABSENT_AFTER
+    /// Whether the search has had no time yet for answers by other ways.
+    pub fn is_newly_lost(&self, now: Time) -> bool {
+        self.is_lost(now) && !self.is_lost(now - SEEK_AFTER)
     }
 
     pub fn label(&mut self, now: Time) -> Label {
@@ -150,7 +153,7 @@ impl Outbound {
 
     /// When the lane's next part is due, and the place of its vote.
     pub fn next_part(&self, now: Time, lane: Lane) -> Option<(Time, usize)> {
-        if self.session.ticket == 0 || self.is_absent(now) {
+        if self.session.ticket == 0 || now >= self.unanswered_since + ABSENT_AFTER {
             return None;
         }
         let (is_coded, mut needed) = (lane == Lane::Coded, 0);
@@ -187,9 +190,14 @@ impl Outbound {
         vote.round.0 -= 1;
         vote.due =
             if vote.round.0 == 0 { now + self.gauge.patience() } else { vote.due + vote.round.1 };
+        let is_silent = now - self.unanswered_since > SPREAD + self.gauge.patience();
         // Twice what the highest loss calls for. A member that lies in its receipts gets no more.
-        if vote.sent >= 5 * shape.needed() + 60 {
-            self.pending.remove(place);
+        match 5 * shape.needed() + 20 + RESERVE - vote.sent {
+            0 => drop(self.pending.remove(place)),
+            1..=RESERVE if is_silent => {
+                (vote.round.0, vote.due) = (0, now + LIFETIME / RESERVE as u32)
+            }
+            _ => {}
         }
         Some(packet)
     }
@@ -198,6 +206,9 @@ impl Outbound {
     pub fn handle_answer(&mut self, now: Time, Label { session, stamp }: Label) -> bool {
         let is_news = session == self.session && self.last_echo < stamp && stamp <= self.last_stamp;
         if is_news {
+            if self.is_lost(now) {
+                self.pending.iter_mut().for_each(|vote| vote.due = now);
+            }
             (self.last_echo, self.unanswered_since, self.hellos.0) = (stamp, Time::MAX, 0);
             self.gauge.record_round_trip(now - Time::from_nanos(stamp));
         }

@@ -22,8 +22,8 @@ use crate::neighbourhood::Neighbourhood;
 const HEARD_FOR: Duration = Duration::from_secs(20);
 /// The most datagrams that wait for the socket. More are dropped, as the network might have.
 const MAX_QUEUED: usize = 4096;
-/// Through how many of a member's neighbours each hello seeks it.
-const RELAYS_TRIED: usize = 2;
+/// By how many ways through relays each hello seeks a member: all of those between two with two sentries each.
+const RELAYS_TRIED: usize = 4;
 
 /// What the votes need of the rest of the node.
 pub struct Surroundings<'a> {
@@ -175,12 +175,12 @@ impl Ways {
                 let place = turn.wrapping_add((me.0 + to.0) as usize).checked_rem(among.len());
                 place.map(|place| among[place])
             };
-            let way = match (pick(&sentries, *turn / (RELAYS_TRIED + 1)), pick(&relays, *turn)) {
+            let way = match (pick(&sentries, *turn / relays.len().max(1)), pick(&relays, *turn)) {
                 (_, Some(relay)) if node.is_public(me) || sentries.contains(&relay) => {
                     Way::Through(relay, None)
                 }
                 _ if node.is_public(me) => continue,
-                (Some(sentry), _) if attempt == 0 && node.is_public(to) => {
+                (Some(sentry), _) if attempt < sentries.len().min(2) && node.is_public(to) => {
                     Way::Through(sentry, None)
                 }
                 (Some(sentry), Some(relay)) => Way::Through(sentry, Some(relay)),

@@ -104,6 +104,22 @@ fn a_restarted_receiver_gets_what_its_last_run_cannot_have_had_and_nothing_else(
 }
 
 #[test]
+fn an_outage_on_a_lossy_way_does_not_use_up_a_votes_parts() {
+    let mut net = Net::new(2, &[], 0.6);
+    for number in 0..100 {
+        net.send(0, None, &numbered(number, 200)).unwrap();
+        net.run(50);
+    }
+    net.run(10_000);
+    net.loss = 1.0;
+    net.send(0, None, b"into the outage").unwrap();
+    net.run(5000);
+    net.loss = 0.0;
+    net.run(1000);
+    assert_eq!(net.got(1).last().unwrap(), b"into the outage");
+}
+
+#[test]
 fn an_absent_member_costs_a_few_hellos_and_gets_the_recent_votes_on_its_return() {
     let mut net = Net::new(2, &[], 0.0);
     assert_all_reach_all(&mut net, &[0, 1]);
@@ -213,7 +229,7 @@ fn a_member_that_always_says_that_it_lacks_everything_is_given_up() {
     let welcome = packet::Welcome { ticket: 1, clear_for: Duration::ZERO, neighbours: Vec::new() };
     outbound.handle_welcome(at(0), &welcome);
     let mut sent = 0;
-    for ms in 1..9000 {
+    for ms in 1..30_000 {
         while outbound.poll_part(at(ms), Lane::Coded, 0.0).is_some() {
             sent += 1;
         }
