@@ -59,7 +59,7 @@ pub use rhizome_multicast::event::{
     Block, CutOff, Event, Fetched, MAX_EPOCH_LEN, Message, NoBlock, Origin, Rates, Recovered,
 };
 pub use rhizome_multicast::evidence::{Equivocation, EvidenceError};
-pub use rhizome_multicast::job::{Done, Job, Work};
+pub use rhizome_multicast::job::{Done, Job, Unsigned, Work};
 pub use rhizome_multicast::messages::votes;
 pub use rhizome_multicast::report::{
     Counters, EpochStatus, NotReady, PeerStatus, PublishError, Status,
@@ -69,7 +69,7 @@ pub use rhizome_multicast::uplink::{Outgoing, Transmit};
 pub use rhizome_overlay::{
     AddressError, ChangeKind, Edit, Genesis, Identity, KeyFileError, Member, MemberAddress,
     MemberChange, MemberFault, MemberName, NameError, Pin, Place, Positions, PublicKey, Roster,
-    RosterError, Schedule, SlotClock, Standing, SuccessionError, Votes, WithoutPosition,
+    RosterError, Schedule, SignerKey, SlotClock, Standing, SuccessionError, Votes, WithoutPosition,
     WitnessSet,
 };
 pub use rhizome_wire::header::{Header, Hub, SignedHeader};

@@ -34,9 +34,26 @@ fn header() -> SignedHeader {
         generators: [3; 32],
         hash: [4; 32].into(),
         hub: None,
+        signer: None,
         note: Default::default(),
     };
     header.sign::<Ristretto>(&producer())
+}
+
+#[test]
+fn a_header_with_a_signer_is_no_longer_than_the_longest_without() {
+    let (signer, key) = (Identity::from_secret([9; 32]), producer().key());
+    let with = |has_hub: bool, note: usize| {
+        let hub =
+            has_hub.then_some(rhizome_mesh::Hub { key, climb_ms: std::num::NonZero::<u16>::MIN });
+        let (note, usual) = (vec![7; note].into(), header().fields().clone());
+        Header { signer: Some(signer.key()), hub, note, ..usual }.sign::<Ristretto>(&signer)
+    };
+    for longest in [with(false, 128), with(true, 96)] {
+        assert!(longest.as_bytes().len() == 381 && longest.is_signed::<Ristretto>());
+        assert_eq!(SignedHeader::parse(longest.as_bytes()), Ok(longest));
+    }
+    assert!(SignedHeader::parse(with(true, 97).as_bytes()).is_err());
 }
 
 /// That of generation 3, in a group of three.

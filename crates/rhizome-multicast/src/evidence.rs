@@ -41,6 +41,9 @@ pub enum EvidenceError {
     /// The roster lacks the producer's key.
     #[error("the producer is not in the roster")]
     NotMember,
+    /// A header is signed by another key than the roster has for the producer at that height.
+    #[error("a header is not signed by the key that the roster has for that producer and height")]
+    OtherSigner,
     /// The producer did not sign one of the headers.
     #[error("a signature is false")]
     FalseSignature,
@@ -62,6 +65,8 @@ impl Equivocation {
             Err(EvidenceError::OtherNetwork)
         } else if roster.find(&claim.producer).is_none() {
             Err(EvidenceError::NotMember)
+        } else if !headers.iter().all(|header| header.fields().has_listed_signer(roster)) {
+            Err(EvidenceError::OtherSigner)
         } else if !headers.iter().all(SignedHeader::is_signed::<Ristretto>) {
             Err(EvidenceError::FalseSignature)
         } else {
@@ -119,6 +124,7 @@ mod tests {
             (Header { network: [9; 32], ..rival.clone() }, &me, OtherNetwork),
             (by_stranger(&rival), &stranger, TwoProducers),
             (rival.clone(), &stranger, FalseSignature),
+            (Header { signer: Some(stranger.key()), ..rival.clone() }, &stranger, OtherSigner),
         ] {
             assert_eq!(verify([(&first, &me), (&second, signer)]), Err(error));
             assert_eq!(verify([(&second, signer), (&first, &me)]), Err(error));

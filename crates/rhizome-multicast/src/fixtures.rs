@@ -69,6 +69,7 @@ pub fn header(height: u64, len: usize) -> SignedHeader {
         generators: Header::name_generators(&roster, &roster.member(PRODUCER).generators),
         hash: [0; 32].into(),
         hub: None,
+        signer: None,
         note: Default::default(),
     };
     header.sign::<Ristretto>(&identity(PRODUCER))

@@ -13,11 +13,11 @@ use rhizome_transport::{DEFAULT_PORT, TransportConfig, own_entry};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::StartError;
 use crate::TokenFile;
 use crate::roster_file::{RosterFiles, RosterSource};
 use crate::store::{Directory, Disk, Label, Ledger, OpenError, Opening, Store};
 use crate::succession::{self, Descent, Occasion, Outline};
+use crate::{Signer, SocketSigner, StartError};
 
 /// Twice the 64 blocks that a returning node must be able to fetch, because that window moves while it
 /// catches up.
@@ -50,6 +50,11 @@ pub struct Settings {
     /// See [`ApiConfig::open`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub api_open: bool,
+    // A signer keeps the key that can be slashed out of the process that faces the network. It is off because it is a
+    // second process to keep running, and adds a sync to each block. Set it for a validator with stake to lose. See
+    // journal/signer.md, which has the cost.
+    /// The process that has the keys of this producer's [`signers`](crate::Member::signers), as `unix:PATH`.
+    pub signer: Option<SocketSigner>,
     /// See [`Config::offload`]. By default true.
     pub offload: Option<bool>,
     /// See [`Config::uplink_mbit`].
@@ -80,6 +85,9 @@ pub struct Settings {
 pub struct Config {
     /// The node's keys.
     pub identity: Identity,
+    // Off by default. `Settings::signer` says why, and when to set it.
+    /// Signs the blocks for which this member's entry has [`signers`](crate::Member::signers).
+    pub signer: Option<Arc<dyn Signer>>,
     /// The network. A node that is not in it is a follower.
     pub roster: Arc<Roster>,
     // Pins give followers and hidden members their links: behind a firewall and without pins, five of ten members among
@@ -245,8 +253,9 @@ impl Settings {
             let line = 1 + before.filter(|&byte| byte == b'\n').count();
             ConfigError::Syntax(path.into(), format!("line {line}: {}", error.message()))
         })?;
-        let Self { key, roster, data_dir, api_token_file, .. } = &mut settings;
-        for relative in [key, roster, data_dir].into_iter().chain(api_token_file) {
+        let Self { key, roster, data_dir, api_token_file, signer, .. } = &mut settings;
+        let socket = signer.as_mut().map(|signer| &mut signer.path);
+        for relative in [key, roster, data_dir].into_iter().chain(api_token_file).chain(socket) {
             *relative = path.parent().unwrap_or(path).join(&*relative);
         }
         Ok(Self { file: Some(path.into()), ..settings })
@@ -266,6 +275,7 @@ impl Settings {
         let config = Config {
             roster_file: Some(self.roster),
             roster_source,
+            signer: self.signer.map(|signer| Arc::new(signer) as _),
             pins_file: self.file,
             listen,
             offload: self.offload.unwrap_or(default.offload),
@@ -362,6 +372,20 @@ impl Config {
         })
     }
 
+    /// Says so if only one of the settings and the roster has a signer.
+    pub fn signer_warning(&self) -> Option<&'static str> {
+        let entry = self.roster.find(&self.identity.key()).map(|id| self.roster.member(id));
+        match (&self.signer, entry.and_then(|entry| entry.signer_at(u64::MAX))) {
+            (None, Some(_)) => {
+                Some("its entry has `signers`, so it needs the setting `signer` to produce")
+            }
+            (Some(_), None) => Some(
+                "`signer` is set, but its entry's `signers` do not end with another key, so its key file signs its blocks",
+            ),
+            _ => None,
+        }
+    }
+
     /// What the transport is told of these settings.
     pub fn for_transport(&self) -> TransportConfig {
         TransportConfig {
@@ -375,6 +399,7 @@ impl Config {
             publish_copies: self.publish_copies,
             workers: Some(self.workers),
             judge: self.judge.clone(),
+            signer: self.signer.clone(),
             trace_dir: Some(self.data_dir.join("traces")),
             tuning: self.tuning,
             ..TransportConfig::new(self.identity.clone(), Arc::clone(&self.roster))
@@ -418,6 +443,7 @@ impl Config {
             publish_copies: usual.publish_copies,
             workers: usual.worker_count(),
             judge: None,
+            signer: None,
             client_judges: false,
             tuning: usual.tuning,
             api: ApiConfig { address, token: None, own_token, open: false },

@@ -52,13 +52,16 @@ impl Case {
 }
 
 impl Node {
-    /// The first eight cases against each producer, former members too, by height. This reads files, and blocks.
+    /// The first eight cases against each producer, former members and keys too, by height. This reads files, and blocks.
     pub fn evidence(&self) -> io::Result<Vec<Case>> {
         let (roster, pairs) = (self.roster(), self.0.shared.store.evidence()?);
         let holds = |case: &Case| {
             matches!(
                 case.verify(&roster),
-                Ok(()) | Err(CaseError::Headers(EvidenceError::NotMember))
+                Ok(())
+                    | Err(CaseError::Headers(
+                        EvidenceError::NotMember | EvidenceError::OtherSigner
+                    ))
             )
         };
         let mut cases = Vec::from_iter(pairs.iter().map(Case::of).filter(holds));

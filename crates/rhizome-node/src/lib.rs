@@ -47,6 +47,7 @@ mod roster_file;
 mod runtime;
 #[doc(hidden)]
 pub mod sans_io;
+mod signer;
 #[allow(missing_docs, reason = "parts of it are public only through the hidden `sans_io`")]
 mod store;
 mod succession;
@@ -72,14 +73,16 @@ pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, ChangeKind, Edit, EpochStatus, Equivocation,
     EvidenceError, Genesis, Header, Height, Identity, Judge, Member, MemberAddress, MemberChange,
     MemberFault, MemberName, NameError, PeerStatus, Pin, Positions, PublicKey, Roster, RosterError,
-    Schedule, SignedHeader, SlotClock, Standing, WitnessSet,
+    Schedule, SignedHeader, SignerKey, SlotClock, Standing, WitnessSet,
 };
 pub use rhizome_trace::Trace;
 pub use rhizome_transport::{
     CutOffPeer, DEFAULT_PORT, FetchError, Missed, NotReady, Peers, PublishError, Published,
     Reloaded, SmallBuffers, Status, Stopped, Subscription, UnreachableMembers, WitnessAddress,
 };
+pub use rhizome_transport::{SignError, Signer};
 pub use roster_file::RosterSource;
+pub use signer::{KeySigner, RecordError, SignerRecord, SocketSigner};
 #[cfg(all(fuzzing, not(test)))]
 pub use store::tests::fuzz::check as fuzz_store;
 pub use store::{Directory, Disk, OpenError, Opening, Writable, Written};

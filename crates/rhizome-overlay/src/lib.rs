@@ -21,6 +21,6 @@ pub use overlay::{
 pub use roster::{
     AddressError, ChangeKind, Committee, Digest, Edit, Genesis, Keepers, Member, MemberAddress,
     MemberChange, MemberFault, MemberName, NameError, Place, Positions, Roster, RosterError,
-    Schedule, SlotClock, Stakes, Standing, SuccessionError, Terms, Votes, WithoutPosition,
-    WitnessSet,
+    Schedule, SignerKey, SlotClock, Stakes, Standing, SuccessionError, Terms, Votes,
+    WithoutPosition, WitnessSet,
 };

@@ -9,7 +9,7 @@ use std::thread;
 use rhizome_mesh::{Identity, Judge, Member, MemberAddress, Pin, Roster, Tuning};
 use rhizome_net::is_own;
 
-use crate::{Archive, ConfigError, cut_offs};
+use crate::{Archive, ConfigError, Signer, cut_offs};
 
 /// The port of a node that has no address in the roster.
 pub const DEFAULT_PORT: u16 = 7400;
@@ -62,6 +62,11 @@ pub struct TransportConfig {
     // needs old blocks. Its gain was not measured as a time. See journal/embedding.md.
     /// Where a [`Memory`](crate::Memory) looks for older blocks, when any node asks for one by hash.
     pub archive: Option<Arc<dyn Archive>>,
+    // A signer keeps the key that can be slashed out of the process that faces the network. It is off because it is a
+    // second process to keep running, and adds a sync to each block. Set it for a validator with stake to lose. See
+    // journal/signer.md, which has the cost.
+    /// Signs the blocks for which this member's entry has [`signers`](Member::signers).
+    pub signer: Option<Arc<dyn Signer>>,
     /// Where a [`Memory`](crate::Memory) keeps its cut-offs, so that a restart does not lift them. It
     /// is written only when they change. By default it is named after the network and the key, in
     /// `rhizome/` under `$STATE_DIRECTORY`, `$XDG_STATE_HOME` or `~/.local/state`.
@@ -95,6 +100,7 @@ impl TransportConfig {
             workers: None,
             judge: None,
             archive: None,
+            signer: None,
             trace_dir: None,
             tuning: Tuning::default(),
         }

@@ -127,6 +127,9 @@ pub enum PublishError {
         /// How many had to.
         needed: usize,
     },
+    /// The [`Signer`](crate::Signer) gave no signature, so nothing was sent. It may have noted the block all the same.
+    #[error("the signer gave no signature, so nothing was sent: {0}; put the same bytes again")]
+    Signer(String),
     /// The block could not be synced, so it was not sent.
     #[error("cannot store the block, so it was not sent: {0}")]
     Disk(io::Error),

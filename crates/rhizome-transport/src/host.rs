@@ -61,6 +61,9 @@ pub trait Host: Send + 'static {
     /// A block is about to be hashed and signed. The host may begin to write its bytes.
     fn handle_accepted(&mut self, _height: Height, _bytes: Bytes) {}
 
+    /// The [`Signer`](crate::Signer) has not signed a block that was accepted. The host may drop what it has written.
+    fn handle_unsigned(&mut self, _height: Height) {}
+
     /// Does whatever is due. It is called in every turn of the packet thread.
     fn handle_timeout(&mut self, _now: Time, _mesh: &mut Mesh) {}
 

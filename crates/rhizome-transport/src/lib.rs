@@ -25,6 +25,7 @@ mod reloaded;
 mod runtime;
 #[doc(hidden)]
 pub mod sans_io;
+mod signer;
 mod status;
 mod transport;
 mod votes;
@@ -42,12 +43,13 @@ pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, ChangeKind, Edit, EpochStatus, Equivocation,
     EvidenceError, Genesis, Header, Height, Identity, Judge, Member, MemberAddress, MemberChange,
     MemberFault, MemberName, NameError, PeerStatus, Pin, Positions, PublicKey, Roster, RosterError,
-    Schedule, SignedHeader, SlotClock, Standing, WitnessSet,
+    Schedule, SignedHeader, SignerKey, SlotClock, Standing, WitnessSet,
 };
 pub use rhizome_net::SmallBuffers;
 pub use rhizome_trace::Trace;
 pub use runtime::{Bound, Closed, Driver, Queue, Remote, UnreachableMembers};
 pub use sans_io::{Publish, Published};
+pub use signer::{SignError, Signer};
 pub use status::{CutOffPeer, Peers, Status, WitnessAddress};
 pub use transport::Transport;
 pub use votes::{Missed, Subscription};

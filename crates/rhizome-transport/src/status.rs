@@ -175,7 +175,7 @@ impl Status {
             public_members: roster.public_len(),
             standing: roster.standing_of(&key),
             producer: roster.find(&key).is_some_and(|id| roster.member(id).producer),
-            signing_error: signing_error(driver),
+            signing_error: driver.signing.error.clone().or_else(|| signing_error(driver)),
             uptime_s: seconds_since(Time::ZERO),
             ready: reason.is_none(),
             reason: reason.map(|reason| reason.to_string()),

@@ -97,7 +97,8 @@ impl<H: Host> Transport<H> {
     /// take this one only when they [`fetch`](Self::fetch) it.
     ///
     /// If both are this member's, that is an equivocation and others get the [evidence](crate::Event::Evidence).
-    /// It is for a consensus that allows a leader a second proposal, as after a crash.
+    /// It is for a consensus that allows a leader a second proposal, as after a crash. A height that has a
+    /// [signer](crate::Signer) gets no rival, and the answer stays [`PublishError::Conflict`].
     pub async fn publish_rival(
         &self,
         height: impl Into<Height>,
@@ -105,8 +106,10 @@ impl<H: Host> Transport<H> {
         bytes: impl Into<Bytes>,
     ) -> Result<BlockName, PublishError> {
         let (height, note, bytes) = (height.into(), note.into(), bytes.into());
+        let (roster, key) = (self.roster(), self.engine().identity.key());
+        let signer = roster.find(&key).and_then(|id| roster.member(id).signer_at(height.0));
         match self.publish(height, note.clone(), bytes.clone()).await {
-            Err(PublishError::Conflict { .. }) => {}
+            Err(PublishError::Conflict { .. }) if signer.is_none() => {}
             ended => return ended,
         }
         let name = BlockName { height, hash: BlockHash::of(&bytes) };

@@ -11,13 +11,15 @@ use rhizome_overlay::{Identity, PublicKey, Roster, Signatures};
 use crate::names::{BlockHash, BlockName, Height};
 use crate::wire::{Malformed, Tag, take};
 
-/// The bytes of a header's fixed fields. Any hub's key and the note follow them, and then the
+/// The bytes of a header's fixed fields. Any hub's key, any signer's key and the note follow them, and then the
 /// signature.
 const BODY_BYTES: usize = 32 + 32 + 8 + 8 + 4 + 2 + 1 + 4 + 32 + 32 + 2;
 
 /// The flag in the width's field that says that the block's manifests come in groups. The next two bits are
 /// kept for blocks of several segments (`journal/segments.md`), and make the width malformed.
 const HAS_GROUPS: u16 = 0x8000;
+/// The flag in the same field that says that the header names a signer.
+const HAS_SIGNER: u16 = 0x1000;
 
 /// A block's header, before signing.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +28,8 @@ pub struct Header {
     pub network: [u8; 32],
     /// The producer's Ed25519 key.
     pub producer: PublicKey,
+    /// The key that signs this header, if not the producer's own. Only a roster can say that it speaks for the producer.
+    pub signer: Option<PublicKey>,
     /// The block's height.
     pub height: Height,
     /// The highest height below this one that may have a block, or 0. A sole producer names its own
@@ -59,6 +63,26 @@ impl Header {
     /// The longest note. A VRF proof takes 80 bytes, and a BLS signature 96.
     pub const MAX_NOTE: usize = 128;
 
+    /// Whether the note fits. A header with both a hub and a signer has 32 bytes less for it, so that no header outgrows
+    /// a record of a node's log.
+    pub fn has_room_for_note(&self) -> bool {
+        let has_both = self.hub.is_some() && self.signer.is_some();
+        self.note.len() + if has_both { 32 } else { 0 } <= Self::MAX_NOTE
+    }
+
+    /// The producer's id, unless the roster has none or the header is signed by a key that does not speak for the producer.
+    pub fn producer_in(&self, roster: &Roster) -> Option<PeerId> {
+        roster
+            .id(&self.producer)
+            .filter(|_| self.signer.is_none() || self.has_listed_signer(roster))
+    }
+
+    /// Whether the header names the very signer, or none, that the roster has for its producer and height.
+    pub fn has_listed_signer(&self, roster: &Roster) -> bool {
+        let producer = roster.id(&self.producer).map(|id| roster.member(id));
+        producer.is_some_and(|producer| producer.signer_at(self.height.0) == self.signer)
+    }
+
     /// The hash by which a header names a producer's generators.
     pub fn name_generators(roster: &Roster, generators: &[u8]) -> [u8; 32] {
         let used = generators.len().min(roster.width() * 32);
@@ -87,6 +111,7 @@ impl Header {
         roster
             .find(&self.producer)
             .is_some_and(|producer| roster.may_produce(producer, self.height.0))
+            && self.has_listed_signer(roster)
             && self.generators_in(roster).is_some()
             && self.can_travel(roster)
     }
@@ -98,15 +123,40 @@ impl Header {
             && self.geometry.block_len() <= roster.max_block_size()
     }
 
-    /// Signs the header.
+    /// Signs the header, with the producer's key or the [signer](Self::signer)'s.
     pub fn sign<S: Signatures>(self, identity: &Identity) -> SignedHeader {
-        let mut bytes = Vec::with_capacity(BODY_BYTES + self.note.len() + 64);
+        let signature = S::sign(identity.signing_key(), &self.digest());
+        self.with_signature(&signature)
+    }
+
+    /// Adds a signature of the [digest](Self::digest), without verifying it.
+    pub fn with_signature(self, signature: &[u8; 64]) -> SignedHeader {
+        let body = self.body();
+        let (digest, bytes) = (digest(&body), [&body[..], signature].concat().into());
+        SignedHeader { fields: self, has_groups: true, digest, bytes }
+    }
+
+    /// The message that is signed with Ed25519.
+    pub fn digest(&self) -> [u8; 32] {
+        digest(&self.body())
+    }
+
+    /// Reads what [`body`](Self::body) wrote.
+    pub fn parse(body: &[u8]) -> Result<Header, Malformed> {
+        let header = SignedHeader::parse(&[body, &[0; 64]].concat())?;
+        if header.has_groups { Ok(header.fields) } else { Err(Malformed) }
+    }
+
+    /// The header as it is sent, up to its signature.
+    pub fn body(&self) -> Vec<u8> {
+        let flags = HAS_GROUPS | self.signer.map_or(0, |_| HAS_SIGNER);
+        let mut bytes = Vec::with_capacity(BODY_BYTES + 64 + self.note.len());
         bytes.put_slice(&self.network);
         bytes.put_slice(&self.producer.0);
         bytes.put_u64(self.height.0);
         bytes.put_u64(self.previous.0);
         bytes.put_u32(self.geometry.block_len() as u32);
-        bytes.put_u16(self.geometry.width() as u16 | HAS_GROUPS);
+        bytes.put_u16(self.geometry.width() as u16 | flags);
         bytes.put_u8(self.geometry.parity_count() as u8);
         bytes.put_u32(self.pace.as_micros() as u32);
         bytes.put_slice(&self.generators);
@@ -115,19 +165,21 @@ impl Header {
         if let Some(hub) = &self.hub {
             bytes.put_slice(&hub.key.0);
         }
+        if let Some(signer) = &self.signer {
+            bytes.put_slice(&signer.0);
+        }
         bytes.put_slice(&self.note);
-        let digest = digest(&bytes);
-        bytes.put_slice(&S::sign(identity.signing_key(), &digest));
-        SignedHeader { fields: self, has_groups: true, digest, bytes: bytes.into() }
+        bytes
     }
 }
 
-/// Also returns whether the header [has groups](SignedHeader::has_groups).
-fn parse_geometry(rest: &mut &[u8]) -> Result<(Geometry, bool), Malformed> {
+/// Also returns the header's flags.
+fn parse_geometry(rest: &mut &[u8]) -> Result<(Geometry, u16), Malformed> {
     let (len, width, parity) = (rest.try_get_u32()?, rest.try_get_u16()?, rest.try_get_u8()?);
-    let geometry = Geometry::new(len as usize, (width & !HAS_GROUPS).into());
+    let flags = width & (HAS_GROUPS | HAS_SIGNER);
+    let geometry = Geometry::new(len as usize, (width & !flags).into());
     let geometry = geometry.and_then(|geometry| geometry.with_parity(parity.into()));
-    Ok((geometry.map_err(|_| Malformed)?, width & HAS_GROUPS != 0))
+    Ok((geometry.map_err(|_| Malformed)?, flags))
 }
 
 fn parse_hub(rest: &mut &[u8]) -> Result<Option<Hub>, Malformed> {
@@ -155,7 +207,7 @@ impl SignedHeader {
         let mut rest = body;
         let (network, producer) = (take(&mut rest)?, take(&mut rest)?.into());
         let (height, previous) = (Height(rest.try_get_u64()?), Height(rest.try_get_u64()?));
-        let (geometry, has_groups) = parse_geometry(&mut rest)?;
+        let (geometry, flags) = parse_geometry(&mut rest)?;
         let fields = Header {
             network,
             producer,
@@ -166,12 +218,13 @@ impl SignedHeader {
             generators: take(&mut rest)?,
             hash: take(&mut rest)?.into(),
             hub: parse_hub(&mut rest)?,
+            signer: (flags & HAS_SIGNER != 0).then(|| take(&mut rest)).transpose()?.map(PublicKey),
             note: Bytes::copy_from_slice(rest),
         };
-        if fields.previous >= fields.height || fields.note.len() > Header::MAX_NOTE {
+        if fields.previous >= fields.height || !fields.has_room_for_note() {
             return Err(Malformed);
         }
-        let digest = digest(body);
+        let (digest, has_groups) = (digest(body), flags & HAS_GROUPS != 0);
         Ok(SignedHeader { fields, has_groups, digest, bytes: Bytes::copy_from_slice(bytes) })
     }
 
@@ -180,11 +233,11 @@ impl SignedHeader {
         take(&mut bytes.get(32..)?).ok().map(PublicKey)
     }
 
-    /// Whether the producer that the header names did sign it.
+    /// Whether the header's signer did sign it, or its producer if it names none. Anybody can sign a header that names
+    /// another's key as the producer's, so this [proves nothing about the producer](Header::has_listed_signer) alone.
     pub fn is_signed<S: Signatures>(&self) -> bool {
-        self.bytes
-            .last_chunk()
-            .is_some_and(|signature| S::is_signed(&self.fields.producer, &self.digest, signature))
+        let key = self.fields.signer.unwrap_or(self.fields.producer);
+        self.bytes.last_chunk().is_some_and(|signature| S::is_signed(&key, &self.digest, signature))
     }
 
     /// Everything that was signed.

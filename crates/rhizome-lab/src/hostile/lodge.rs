@@ -44,6 +44,7 @@ impl Lodging {
             generators: blake3::hash(&generators).into(),
             hash: name.hash,
             hub: None,
+            signer: None,
             note: Bytes::new(),
         };
         Some(Lodging { header: header.sign::<B>(signer), generators })

@@ -62,7 +62,7 @@ impl<B: Backend> Mesh<B> {
     pub fn recall_header(&mut self, now: Time, header: SignedHeader) -> bool {
         let (fields, roster) = (header.fields(), &self.multicast.config.roster);
         let is_own = self.table.is_own(&header) && fields.network == roster.network_id();
-        let is_signed = is_own && header.is_signed::<B>();
+        let is_signed = is_own && fields.producer_in(roster).is_some() && header.is_signed::<B>();
         let fits = fields.fits(roster);
         if is_signed {
             self.recall_height(header.height());

@@ -5,6 +5,7 @@
 mod groups;
 mod restore;
 mod types;
+mod unsigned;
 mod verify;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ pub use self::types::Work;
 pub use self::types::{
     BlockId, Challenge, Commitments, LazyGenerators, Opened, Origin, SuspectRun, Suspects, Ticket,
 };
+pub use self::unsigned::Unsigned;
 use crate::backend::Backend;
 use crate::backend::{Shape, Share, Undecodable, Verdict};
 

@@ -84,6 +84,7 @@ impl From<PublishError> for Refusal {
                     .with("copies", *copies)
                     .with("needed", *needed)
             }
+            PublishError::Signer(_) => refusal(StatusCode::SERVICE_UNAVAILABLE, "signer"),
             PublishError::Disk(_) => refusal(StatusCode::INSUFFICIENT_STORAGE, "disk"),
             PublishError::InDoubt(_) => refusal(StatusCode::SERVICE_UNAVAILABLE, "in_doubt"),
             PublishError::Stopped(stopped) => (*stopped).into(),

@@ -1,15 +1,18 @@
-//! The body of the fuzz target `api`: the parsers of what clients send, and of the file that keeps a client's roster.
+//! The body of the fuzz target `api`: the parsers of what clients and signers send, and of the files that keep a client's
+//! roster and a signer's record.
 
 use axum::http::{HeaderMap, HeaderValue, header};
 use bytes::Bytes;
 
 use super::{archive, range};
+use crate::signer::{protocol, record};
 use crate::store::GivenRoster;
-use crate::{BlockHash, Case, Roster};
+use crate::{BlockHash, Case, Header, Roster};
 
 /// Gives the input to each parser. Evidence comes after its roster and a zero byte.
 pub fn check(input: &[u8]) {
     check_range(input);
+    check_signer(input);
     check_archived(input.to_vec());
     // No search finds a checksum, so this gives the input the right one, as the proof of one known block.
     check_archived([input, blake3::hash(input).as_bytes(), b"block 1"].concat());
@@ -34,6 +37,19 @@ fn check_range(input: &[u8]) {
         assert!(!range.is_empty());
         assert_eq!(range::cut(&parts, range.clone()).concat(), body[range]);
     }
+}
+
+fn check_signer(input: &[u8]) {
+    // A signer signs the header that it has parsed, so that must have the very bytes that it was sent.
+    if let Ok(header) = Header::parse(input) {
+        assert_eq!(header.body(), input);
+    }
+    if let Ok(header) = protocol::read_request(input) {
+        assert_eq!(protocol::read_request(&protocol::write_request(&header)), Ok(header));
+    }
+    let answer = protocol::read_answer(input);
+    assert_eq!(protocol::read_answer(&protocol::write_answer(answer.clone())), answer);
+    record::parse(input, &[0; 32]);
 }
 
 fn check_archived(body: Vec<u8>) {

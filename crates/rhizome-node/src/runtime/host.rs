@@ -18,7 +18,7 @@ use super::office::Stall;
 use super::own_copies::OwnCopies;
 use super::{Driver, Shared};
 use crate::chain::{Chain, Confirmation};
-use crate::sans_io::{Priority, Request, Requests};
+use crate::sans_io::{Priority, Request, Requests, Write};
 use crate::store::Store;
 use crate::{BlockError, NotReady, PublishError};
 
@@ -218,6 +218,11 @@ impl Host for NodeHost {
     fn handle_accepted(&mut self, height: Height, bytes: Bytes) {
         let len = bytes.len();
         self.submit(Request::for_accepted(height.0, bytes, len));
+    }
+
+    fn handle_unsigned(&mut self, height: Height) {
+        // This must follow the write of `handle_accepted`, and so has its priority.
+        self.submit(Request::Write(Priority::Live, Write::Discard { height: height.0 }));
     }
 
     fn handle_timeout(&mut self, now: Time, mesh: &mut Mesh) {

@@ -1,6 +1,7 @@
 //! One entry of a roster.
 
 use std::collections::BTreeSet;
+use std::fmt;
 use std::net::SocketAddr;
 
 use ed25519_dalek::VerifyingKey;
@@ -53,6 +54,30 @@ pub struct Member {
     /// [counts](super::Roster::wish) only if all producers of that term have the same.
     #[serde(default)]
     pub witnesses: Vec<PublicKey>,
+    /// The keys that sign this producer's blocks in place of its own, by rising height.
+    #[serde(default)]
+    pub signers: Vec<SignerKey>,
+}
+
+/// A key that signs a producer's blocks from a height on, until the next one's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignerKey {
+    /// An Ed25519 key. The member's own ends the use of a signer.
+    pub key: PublicKey,
+    /// The first height that the key signs.
+    pub first_height: u64,
+}
+
+/// The inline table that stands in a roster file.
+impl fmt::Display for SignerKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{{ key = \"{}\", first_height = {} }}", self.key, self.first_height)
+    }
+}
+
+fn is_usable(key: &PublicKey) -> bool {
+    VerifyingKey::from_bytes(key).is_ok_and(|key| !key.is_weak())
 }
 
 fn default_stake() -> u64 {
@@ -111,6 +136,12 @@ pub enum MemberFault {
         Member::MAX_WITNESSES
     )]
     Witnesses,
+    /// The list of signers is a relay's, is too long or out of order, or has a bad key.
+    #[error(
+        "`signers` are for producers, and must be at most {} Ed25519 keys, each with a higher `first_height` than the last",
+        Member::MAX_SIGNERS
+    )]
+    Signers,
     /// The stake is more than a roster file can hold.
     #[error("`stake` must be at most {}", Member::MAX_STAKE)]
     Stake,
@@ -119,6 +150,8 @@ pub enum MemberFault {
 impl Member {
     /// The most witnesses that a producer lists.
     pub const MAX_WITNESSES: usize = WitnessSet::SEATS;
+    /// The most [`signers`](Self::signers) that a producer lists.
+    pub const MAX_SIGNERS: usize = 64;
     /// The [`stake`](Self::stake) of an entry that names none.
     pub const DEFAULT_STAKE: u64 = 1;
     /// The largest whole number of TOML.
@@ -150,6 +183,7 @@ impl Member {
             first_height: None,
             last_height: None,
             witnesses: Vec::new(),
+            signers: Vec::new(),
         }
     }
 
@@ -198,7 +232,18 @@ impl Member {
                 self.witnesses.iter().map(|key| format!("    \"{key}\",\n")).collect();
             fields.push(("witnesses", format!("[\n{}]", keys.concat())));
         }
+        if !self.signers.is_empty() {
+            let lines: String =
+                self.signers.iter().map(|signer| format!("    {signer},\n")).collect();
+            fields.push(("signers", format!("[\n{lines}]")));
+        }
         fields
+    }
+
+    /// The key that signs this producer's block at `height`, unless that is its own.
+    pub fn signer_at(&self, height: u64) -> Option<PublicKey> {
+        let signer = self.signers.iter().rfind(|signer| signer.first_height <= height)?;
+        (signer.key != self.key).then_some(signer.key)
     }
 
     /// Whether the member is a producer whose term includes `height`.
@@ -234,8 +279,16 @@ impl Member {
         if self.stake > Self::MAX_STAKE {
             return Err(MemberFault::Stake);
         }
-        if !VerifyingKey::from_bytes(&self.key).is_ok_and(|key| !key.is_weak()) {
+        if !is_usable(&self.key) {
             return Err(MemberFault::Key);
+        }
+        if self.signers.len() > if self.producer { Self::MAX_SIGNERS } else { 0 }
+            || !self
+                .signers
+                .is_sorted_by(|earlier, later| earlier.first_height < later.first_height)
+            || !self.signers.iter().all(|signer| is_usable(&signer.key))
+        {
+            return Err(MemberFault::Signers);
         }
         let (found, needed) = (self.generators.len() / POINT_BYTES, self.generators_needed(mtu));
         if found < needed {

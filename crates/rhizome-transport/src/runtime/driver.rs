@@ -13,7 +13,7 @@ use rhizome_mesh::{
 };
 use rhizome_net::Socket;
 use tokio::sync::oneshot;
-use tracing::debug;
+use tracing::{debug, warn};
 
 use super::clock::{Arrivals, Clock};
 use super::engine::{Engine, Message, Remote};
@@ -22,6 +22,7 @@ use super::mailbox::Mailbox;
 use super::network::Network;
 use crate::reloaded::Succession;
 use crate::sans_io::{Dispatcher, Environment, Outcome, Repeat, Vitals};
+use crate::signer::{SignError, Signing};
 use crate::votes::Readers;
 use crate::{Host, Mesh, NotReady, Publish, PublishError, ReloadError, own_entry};
 
@@ -35,6 +36,7 @@ pub struct Driver<H: Host> {
     pub host: H,
     /// Why the last roster was refused, if it was.
     pub roster_error: Option<String>,
+    pub(crate) signing: Signing<H>,
     engine: Arc<Engine<H>>,
     socket: Socket,
     pub(super) network: Network,
@@ -57,6 +59,20 @@ impl<H: Host> Driver<H> {
     pub fn handle_saved(&mut self, height: Height, result: Result<(), PublishError>) {
         let (now, (dispatcher, mut real)) = (self.now(), self.split());
         dispatcher.handle_saved(now, &mut real, height, result);
+    }
+
+    pub(crate) fn handle_signature(&mut self, done: Done<Ristretto>) {
+        self.signing.error = None;
+        self.mesh.handle_done(self.now(), done);
+    }
+
+    /// The signer gave no signature, so the height is open again.
+    pub(crate) fn handle_unsigned(&mut self, height: Height, error: SignError) {
+        warn!(height = height.0, %error, "the signer gave no signature");
+        self.signing.error =
+            Some(format!("its signer gave no signature for height {height}: {error}"));
+        self.host.handle_unsigned(height);
+        self.handle_saved(height, Err(error.into()));
     }
 
     /// The host's answer to [`Event::Complete`]. A block that was not stored is offered again.
@@ -91,7 +107,13 @@ impl<H: Host> Driver<H> {
         )
     }
 
-    pub(super) fn new(engine: Arc<Engine<H>>, mesh: Mesh, host: H, mut socket: Socket) -> Self {
+    pub(super) fn new(
+        engine: Arc<Engine<H>>,
+        mesh: Mesh,
+        host: H,
+        signing: Signing<H>,
+        mut socket: Socket,
+    ) -> Self {
         if let Err(error) = socket.add_quiet_queue() {
             debug!(%error, "every keepalive will wake the packet thread");
         }
@@ -101,6 +123,7 @@ impl<H: Host> Driver<H> {
             mesh,
             host,
             roster_error: None,
+            signing,
             engine,
             socket,
             network,
@@ -240,13 +263,15 @@ impl<H: Host> Driver<H> {
     }
 
     fn split(&mut self) -> (&mut Dispatcher<Reply>, Real<'_, H>) {
-        let Self { dispatcher, engine, mesh, host, socket, out, fetching, clock, .. } = self;
-        (dispatcher, Real { engine, mesh, host, socket, out, fetching, clock: *clock })
+        let Self { dispatcher, engine, signing, mesh, host, socket, out, fetching, clock, .. } =
+            self;
+        (dispatcher, Real { engine, signing, mesh, host, socket, out, fetching, clock: *clock })
     }
 }
 
 struct Real<'a, H: Host> {
     engine: &'a Engine<H>,
+    signing: &'a Signing<H>,
     mesh: &'a mut Mesh,
     host: &'a mut H,
     socket: &'a mut Socket,
@@ -283,7 +308,10 @@ impl<H: Host> Environment for Real<'_, H> {
     }
 
     fn spawn(&mut self, job: Job<Ristretto>) {
-        self.engine.jobs.push(job);
+        match job.for_signer() {
+            Some(block) => self.signing.submit(block),
+            None => self.engine.jobs.push(job),
+        }
     }
 
     fn handle_event(&mut self, now: Time, event: Event) {

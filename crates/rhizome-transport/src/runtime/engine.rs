@@ -18,7 +18,8 @@ use super::driver::Driver;
 use super::mailbox::{Address, Mailbox, mailbox};
 use super::queue::Queue;
 use super::traces::Traces;
-use crate::{ConfigError, Host, Mesh, StartError, Stopped, Transport, TransportConfig};
+use crate::signer::Signing;
+use crate::{ConfigError, Host, Mesh, Signer, StartError, Stopped, Transport, TransportConfig};
 
 /// More calls than this wait their turn, which bounds the queues of the threads.
 const MAX_CALLS: usize = 64;
@@ -56,6 +57,7 @@ pub struct Bound<H: Host> {
     socket: Socket,
     mailbox: Mailbox<Message<H>>,
     workers: usize,
+    signer: Option<Arc<dyn Signer>>,
 }
 
 /// The way to a transport's packet thread, for its host's threads. It does not keep the transport running.
@@ -94,7 +96,14 @@ impl<H: Host> Bound<H> {
             calls: Semaphore::new(MAX_CALLS),
             threads_running: watch::Sender::new(0),
         });
-        Ok(Self { engine, mesh, socket, mailbox, workers: config.worker_count() })
+        Ok(Self {
+            engine,
+            mesh,
+            socket,
+            mailbox,
+            workers: config.worker_count(),
+            signer: config.signer.clone(),
+        })
     }
 
     /// What the host needs in order to answer.
@@ -104,8 +113,10 @@ impl<H: Host> Bound<H> {
 
     /// Starts the packet thread and the workers, and begins to look for neighbours.
     pub fn start(self, host: H) -> Result<Transport<H>, StartError> {
-        let (remote, Self { engine, mesh, socket, mailbox, workers }) = (self.remote(), self);
-        let driver = Driver::new(Arc::clone(&engine), mesh, host, socket);
+        let (remote, Self { engine, mesh, socket, mailbox, workers, signer }) =
+            (self.remote(), self);
+        let signing = Signing::start(remote.clone(), signer)?;
+        let driver = Driver::new(Arc::clone(&engine), mesh, host, signing, socket);
         remote.spawn("packets", move || driver.run(mailbox))?;
         for _ in 0..workers {
             let engine = Arc::clone(&engine);

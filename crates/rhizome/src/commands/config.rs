@@ -133,6 +133,7 @@ fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Res
         warnings.push("several producers are in office at once, so blocks stop after the horizon unless hosts give the position; if they do, put `positions = \"given\"` in the roster, and if not, a clock or `positions = \"trusted\"`".into());
     }
     warnings.extend(config.trusted_producers());
+    warnings.extend(config.signer_warning().map(String::from));
     #[cfg(all(target_arch = "x86_64", not(curve25519_dalek_backend = "avx512")))]
     if is_x86_feature_detected!("avx512ifma") && !cfg!(target_feature = "avx512ifma") {
         warnings.push("this build leaves the processor's AVX-512 unused for signatures; build it in a clone of the repository, with RUSTFLAGS unset".into());

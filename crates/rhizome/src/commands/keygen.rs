@@ -3,11 +3,11 @@
 use std::fs;
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
-use rhizome_mesh::{Identity, Member, MemberAddress, MemberName, Pin, Roster};
+use rhizome_mesh::{Identity, Member, MemberAddress, MemberName, Pin, Roster, SignerKey};
 use rhizome_node::DEFAULT_PORT;
 use zeroize::Zeroizing;
 
@@ -41,17 +41,25 @@ pub struct Args {
     /// Print the `[[pin]]` for other nodes' settings, in place of the roster entry.
     #[arg(long, conflicts_with = "producer")]
     pin: bool,
+    /// Make a key for `rhizome signer`, and print the line `signers` for its producer's entry.
+    #[arg(long, conflicts_with_all = ["producer", "pin", "name", "address", "hidden"])]
+    signer: bool,
+    /// The first height that the signer's key signs.
+    #[arg(long, value_name = "HEIGHT", default_value_t = 1, requires = "signer")]
+    first_height: u64,
     /// The largest MTU that a producer's entry will serve.
     #[arg(long, default_value_t = Roster::DEFAULT_MTU)]
     mtu: usize,
 }
 
+pub fn read_key(path: &Path) -> anyhow::Result<Identity> {
+    let read = || anyhow::Ok(Identity::parse(&Zeroizing::new(fs::read_to_string(path)?))?);
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let identity = match &args.existing {
-        Some(path) => {
-            let read = || anyhow::Ok(Identity::parse(&Zeroizing::new(fs::read_to_string(path)?))?);
-            read().with_context(|| format!("cannot read {}", path.display()))?
-        }
+        Some(path) => read_key(path)?,
         None => Identity::from_secret(rand::random()),
     };
     // A pin's address beats the roster's, so a pin has none unless it is given.
@@ -67,6 +75,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     member.check(args.mtu).context("no roster would take this entry")?;
     let entry = if args.pin {
         format!("[[pin]]\n{}", toml::to_string(&Pin::of(&identity, address))?)
+    } else if args.signer {
+        format!(
+            "signers = [{}]\n",
+            SignerKey { key: identity.key(), first_height: args.first_height }
+        )
     } else {
         member.to_toml()
     };

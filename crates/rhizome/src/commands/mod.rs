@@ -14,6 +14,7 @@ pub mod publish;
 pub mod reload;
 pub mod roster;
 pub mod run;
+pub mod signer;
 pub mod status;
 pub mod watch;
 mod witnesses;

@@ -105,6 +105,7 @@ async fn serve(args: Args, log: Arc<Log>) -> anyhow::Result<ExitCode> {
     let _file_too_large = signal(SignalKind::from_raw(SIGXFSZ))?;
     let api = config.api.clone();
     config.trusted_producers().inspect(|warning| warn!("{warning}"));
+    config.signer_warning().inspect(|warning| warn!("{warning}"));
     warm_heap(config.roster.max_block_size());
     let node = args.start(config)?;
     let api = Api::bind(&api)

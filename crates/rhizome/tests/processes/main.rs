@@ -35,6 +35,7 @@ mod position;
 mod proxy;
 mod python;
 mod roster_api;
+mod signer;
 mod stalled_log;
 mod succession;
 mod token;

@@ -1,0 +1,213 @@
+//! What a signer has signed: the 64 highest heights, each with its block's hash.
+//!
+//! ```text
+//! 64 slots of: height 8, big-endian | hash 32 | checksum 24
+//! ```
+//!
+//! Invariants:
+//! - Every height that was ever signed is in a slot, or below all of them. So a new height takes the lowest's slot.
+//! - A block is synced here before it is signed.
+//! - A write changes one slot, and so one sector. It needs one sync, and no rename.
+//! - One bad slot fails the whole file, since it may have held any height.
+
+use std::fs::{File, OpenOptions, TryLockError};
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{self, Path};
+
+use rhizome_mesh::BlockHash;
+
+use crate::SignError;
+
+/// Four times the blocks that a node may have in hand, and so may ask for again after a crash.
+const SLOTS: usize = 64;
+const SLOT_BYTES: usize = 64;
+/// Stands for the unknown block at the height that the operator gave.
+const NO_BLOCK: BlockHash = BlockHash([0; 32]);
+
+type Slots = [(u64, BlockHash); SLOTS];
+
+/// A signer's file against signing two blocks for one height. It is locked while it is open.
+#[derive(Debug)]
+pub struct SignerRecord {
+    file: File,
+    network: [u8; 32],
+    slots: Slots,
+    /// The last write failed, so the disk may lack one of the slots.
+    is_unsynced: bool,
+}
+
+/// Why a signer cannot use its record.
+#[derive(Debug, thiserror::Error)]
+pub enum RecordError {
+    /// There is no such file, or it fails its checksums.
+    #[error(
+        "it is missing, damaged or of another network, so the signer cannot tell what it has signed; find the highest height that its keys may ever have signed, or 0 for new keys, and run it once with `--init HEIGHT`"
+    )]
+    Lost,
+    /// A new record would replace a file.
+    #[error("it exists; leave `--init` out, or if the record is damaged, move it away first")]
+    Exists,
+    /// Another process has the record open.
+    #[error("another signer is using it")]
+    Locked,
+    /// The file cannot be read or written.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl SignerRecord {
+    /// Makes a record that allows only heights above `highest_signed`, for the network with this
+    /// [id](crate::Roster::network_id). It replaces no file.
+    pub fn create(
+        path: &Path,
+        network: [u8; 32],
+        highest_signed: u64,
+    ) -> Result<Self, RecordError> {
+        let file = match OpenOptions::new().write(true).create_new(true).mode(0o600).open(path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                return Err(RecordError::Exists);
+            }
+            file => lock(file?)?,
+        };
+        let record = Self::synced(file, network, [(highest_signed, NO_BLOCK); SLOTS])?;
+        File::open(path::absolute(path)?.with_file_name(""))?.sync_all()?;
+        Ok(record)
+    }
+
+    /// Opens a record that [`create`](Self::create) has made.
+    pub fn open(path: &Path, network: [u8; 32]) -> Result<Self, RecordError> {
+        let file = match OpenOptions::new().read(true).write(true).open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(RecordError::Lost),
+            file => lock(file?)?,
+        };
+        let mut bytes = Vec::new();
+        (&file).take((SLOTS * SLOT_BYTES + 1) as u64).read_to_end(&mut bytes)?;
+        Self::synced(file, network, parse(&bytes, &network).ok_or(RecordError::Lost)?)
+    }
+
+    /// A signer that was killed may have left its last slot in the system's cache alone.
+    fn synced(file: File, network: [u8; 32], slots: Slots) -> Result<Self, RecordError> {
+        let mut record = Self { file, network, slots, is_unsynced: true };
+        record.sync()?;
+        Ok(record)
+    }
+
+    pub(super) fn network(&self) -> [u8; 32] {
+        self.network
+    }
+
+    /// Succeeds if this block may be signed, and then no other ever may at its height.
+    pub(super) fn note(&mut self, height: u64, hash: BlockHash) -> Result<(), SignError> {
+        let failed = |error| SignError::Unavailable(format!("it cannot write its record: {error}"));
+        self.sync().map_err(failed)?;
+        match self.slots.iter().find(|&&(signed, _)| signed == height) {
+            Some(&(_, NO_BLOCK)) => return Err(SignError::TooOld),
+            Some(&(_, signed)) if signed == hash => return Ok(()),
+            Some(&(_, signed)) => return Err(SignError::Conflict(signed)),
+            None => {}
+        }
+        let lowest = self.slots.iter_mut().min().filter(|lowest| lowest.0 < height);
+        *lowest.ok_or(SignError::TooOld)? = (height, hash);
+        self.is_unsynced = true;
+        self.sync().map_err(failed)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        if self.is_unsynced {
+            self.file.write_all_at(&encode(&self.slots, &self.network), 0)?;
+            self.file.sync_data()?;
+            // A file that has been deleted or replaced takes writes which no start will find.
+            if self.file.metadata()?.nlink() == 0 {
+                return Err(io::Error::other("the file has been removed or replaced"));
+            }
+            self.is_unsynced = false;
+        }
+        Ok(())
+    }
+}
+
+fn lock(file: File) -> Result<File, RecordError> {
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(RecordError::Locked),
+        Err(TryLockError::Error(error)) => Err(error.into()),
+    }
+}
+
+fn encode(slots: &Slots, network: &[u8; 32]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(SLOTS * SLOT_BYTES);
+    for (place, (height, hash)) in (0u8..).zip(slots) {
+        let fields = [&height.to_be_bytes()[..], &hash.0].concat();
+        let checksum =
+            blake3::Hasher::new_keyed(network).update(&[place]).update(&fields).finalize();
+        bytes.extend(fields.iter().chain(checksum.as_bytes()).take(SLOT_BYTES));
+    }
+    bytes
+}
+
+pub(crate) fn parse(bytes: &[u8], network: &[u8; 32]) -> Option<Slots> {
+    let slots = bytes.chunks(SLOT_BYTES).filter_map(|slot| {
+        let (height, rest) = slot.split_first_chunk()?;
+        Some((u64::from_be_bytes(*height), BlockHash(*rest.first_chunk()?)))
+    });
+    Vec::from_iter(slots).try_into().ok().filter(|slots| encode(slots, network) == bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn no_order_of_requests_and_restarts_gets_two_blocks_for_a_height() {
+        let (dir, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
+        let path = dir.path().join("record");
+        let mut record = SignerRecord::create(&path, [1; 32], 10).unwrap();
+        let mut signed = BTreeMap::new();
+        for step in 0..1500 {
+            if step % 50 == 0 {
+                drop(record);
+                record = SignerRecord::open(&path, [1; 32]).unwrap();
+            }
+            let height = rng.random_range(step / 10..step / 5 + 20);
+            let hash = BlockHash::of(&[rng.random_range(0..2)]);
+            let expected = match signed.get(&height) {
+                _ if height <= 10 || signed.range(height + 1..).count() >= SLOTS => {
+                    Err(SignError::TooOld)
+                }
+                Some(&first) if first != hash => Err(SignError::Conflict(first)),
+                _ => Ok(()),
+            };
+            assert_eq!(record.note(height, hash), expected, "step {step}");
+            signed.extend(expected.map(|()| (height, hash)));
+        }
+        assert!(signed.len() > 3 * SLOTS);
+    }
+
+    #[test]
+    fn every_changed_byte_every_shortening_and_another_network_fail_the_record() {
+        let file = encode(&[(7, BlockHash::of(b"")); SLOTS], &[1; 32]);
+        assert!(parse(&file, &[1; 32]).is_some() && parse(&file, &[2; 32]).is_none());
+        for place in 0..file.len() {
+            let mut changed = file.clone();
+            changed[place] ^= 1;
+            assert_eq!([parse(&changed, &[1; 32]), parse(&file[..place], &[1; 32])], [None, None]);
+        }
+    }
+
+    #[test]
+    fn nothing_is_signed_that_a_start_would_not_find() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("record");
+        let mut record = SignerRecord::create(&path, [1; 32], 0).unwrap();
+        std::fs::remove_file(path).unwrap();
+        for _ in 0..2 {
+            assert!(matches!(record.note(1, BlockHash::of(b"")), Err(SignError::Unavailable(_))));
+        }
+    }
+}
