@@ -47,6 +47,12 @@ The header in it gives the block's length, so the answer is just proof and bytes
 - One range is served. Several get the whole block, which the RFC allows. A range of a block on disk still reads and hashes all of it, since only the whole has a signed hash.
 - `evidence verify` exits with 1 on an empty list, so that `verify && slash` is safe.
 
+## The example
+
+`examples/chain.py` runs seven nodes, seven validators and a signer, behind a relay in Python that drops 30 % of all datagrams. The devnet's shaper was no use, since it brings its own roster and publisher.
+The consensus has no change of leader, so the validator that goes away is no proposer. Python has neither BLAKE3 nor Ed25519, so hashes come from deliveries, and a validator that is behind
+trusts the newest live votes and walks back by parents. On two cores a run decided 61 blocks in 27 s.
+
 ## Times
 
 Real nodes on loopback, through `examples/client.py`, in the dev profile, on eight cores of a busy machine that drifts by a third or more. Medians of three to five, in ms.

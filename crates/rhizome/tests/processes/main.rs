@@ -8,6 +8,8 @@ mod archive;
 mod bad_input;
 mod block_options;
 mod by_hash;
+#[cfg(target_os = "linux")]
+mod chain;
 mod commands;
 mod consensus;
 mod copies;
