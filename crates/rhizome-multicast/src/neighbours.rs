@@ -14,10 +14,9 @@ use rhizome_wire::wire::Frame;
 
 use crate::congestion::{CalmLoss, LinkRates, Reordering};
 use crate::slot::{Slot, Slots};
-use crate::time::LIVE_FOR;
+pub use crate::time::SILENT_AFTER;
+use crate::time::{LIVE_FOR, RUN_SLACK};
 
-/// Allowed for scheduling, on top of the time that the rest of a run takes to arrive.
-pub(crate) const RUN_SLACK: Duration = Duration::from_micros(300);
 /// The greatest age that a live header is believed to have. An honest one crosses the world in
 /// less, and a false age would make everyone who hears it treat the block as stale. The one-way
 /// delay that is added to the age has the same cap, because a neighbour can feign a long round
@@ -25,8 +24,6 @@ pub(crate) const RUN_SLACK: Duration = Duration::from_micros(300);
 const MAX_AGE: Duration = Duration::from_millis(200);
 /// Until this long after a neighbour has left, its pieces may still be on their way.
 const DRAIN_TIME: Duration = Duration::from_millis(500);
-/// A neighbour that has been silent for this long has most likely failed.
-pub const SILENT_AFTER: Duration = Duration::from_millis(700);
 /// How many of a sender's questions other than polls are answered in a second. A survey stays just below that.
 pub const QUESTIONS: u32 = 48;
 /// A link that loses so many packets in a row has had an *outage*. A steady loss of 30 % does so once in 20,000.

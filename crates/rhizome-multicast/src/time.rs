@@ -29,6 +29,11 @@ pub const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 /// How often the disk is given what has changed, or what it has refused.
 pub const SAVE_EVERY: Duration = Duration::from_secs(1);
 
+/// A neighbour that has been silent for this long has most likely failed.
+pub const SILENT_AFTER: Duration = Duration::from_millis(700);
+
+/// Allowed for scheduling, on top of the time that the rest of a run takes to arrive.
+pub(crate) const RUN_SLACK: Duration = Duration::from_micros(300);
 /// Timers are this late on a host with cores to spare.
 pub(crate) const TIMER_SLACK: Duration = Duration::from_millis(2);
 /// A longer stall is a pause of this node alone, through which the mesh has moved on.

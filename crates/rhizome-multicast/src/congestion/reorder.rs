@@ -10,7 +10,7 @@ use std::time::Duration;
 use rhizome_link::Time;
 
 use super::limit::LAPSE;
-use crate::neighbours::RUN_SLACK;
+use crate::time::RUN_SLACK;
 
 /// No packet is waited for longer. A neighbour that reorders on purpose delays only its own repairs.
 const MAX_WINDOW: Duration = Duration::from_millis(30);

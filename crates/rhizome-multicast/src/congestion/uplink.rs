@@ -16,8 +16,8 @@ use super::limit::{ALIKE, Bottleneck, Effect, HOLD, LAPSE, Limit, Policy};
 use super::probe::Probe;
 use super::sample::{Common, Evidence, SLIGHT_QUEUE, Sample};
 use super::{FIRST_GUESS, Host, INTERVAL, MIN_LINK_PACKETS};
-use crate::neighbours::SILENT_AFTER;
 use crate::slot::{PerSlot, Slot, Slots};
+use crate::time::SILENT_AFTER;
 
 /// The node paces its own uplink, so any queue there is a mistake.
 pub(super) const POLICY: Policy = Policy {
