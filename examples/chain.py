@@ -82,9 +82,11 @@ class Chain:
 
     def change(self, changes: Changes) -> None:
         """Gives Ada a change of the validators for her next block. Each validator then puts the new roster to its node."""
-        save(self.network.home(ADA) / "submitted", json.dumps(changes).encode())
-        self.network.wait_until("a block has the change", lambda: any(block["changes"] == changes for block in self.log()))
-        self.await_height(len(self.log()))
+        submitted = self.network.home(ADA) / "submitted"
+        nodes = {node: node.roster() for node in map(self.network.node, self.network.running())}
+        save(submitted, json.dumps(changes).encode())
+        self.network.wait_until("Ada proposes the change", lambda: not submitted.exists())
+        self.network.wait_until("every node has the new roster", lambda: all(node.roster() != old for node, old in nodes.items()))
 
     def await_epoch(self, witnesses: int, stake: int) -> int:
         """Waits until these witnesses are in office at every node, and returns their epoch's number."""
@@ -114,6 +116,12 @@ class Chain:
         self.await_block_of(GUS)
         self.say(f"Gus has joined and proposes, in epoch {self.await_epoch(7, 120)}")
 
+    def kill_finn(self) -> int:
+        """Returns the first height that Finn's node cannot have seen."""
+        self.network.kill(FINN)
+        self.say("Finn's node and validator are killed")
+        return max(len(self.log(index)) for index in self.network.running()) + 2
+
     def retire_eve(self) -> None:
         self.change({self.keys[EVE]: {"stake": 0}, self.keys[CLEO]: {"stake": 35}})
         epoch = self.await_epoch(6, 125)
@@ -121,8 +129,8 @@ class Chain:
         self.change({self.keys[EVE]: None})
         self.say(f"Eve has left and Cleo has more stake, in epoch {epoch}")
 
-    def bring_back_finn(self) -> None:
-        missed = range(len(self.log(FINN)) + 3, len(self.log()) + 1)
+    def bring_back_finn(self, first_missed: int) -> None:
+        missed = range(first_missed, len(self.log()) + 1)
         others = self.network.running()
 
         def is_pruned() -> bool:
@@ -167,10 +175,9 @@ def main() -> None:
         chain = Chain(network)
         chain.begin()
         chain.admit_gus()
-        network.kill(FINN)
-        chain.say("Finn's node and validator are killed")
+        first_missed = chain.kill_finn()
         chain.retire_eve()
-        chain.bring_back_finn()
+        chain.bring_back_finn(first_missed)
         chain.check()
 
 

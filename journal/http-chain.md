@@ -53,6 +53,8 @@ The header in it gives the block's length, so the answer is just proof and bytes
 The consensus has no change of leader, so the validator that goes away is no proposer. Python has neither BLAKE3 nor Ed25519, so hashes come from deliveries, and a validator that is behind
 trusts the newest live votes and walks back by parents. On two cores a run decided 61 blocks in 27 s.
 
+Its first form failed in two of four runs beside other tests. It took the newcomer's roster from a node as soon as the change was decided, and a validator logs a decision before it puts the roster. It now waits for the nodes.
+
 ## Times
 
 Real nodes on loopback, through `examples/client.py`, in the dev profile, on eight cores of a busy machine that drifts by a third or more. Medians of three to five, in ms.
