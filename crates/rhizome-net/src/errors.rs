@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use quinn_udp::UdpSocketState;
 use rhizome_link::{Budget, Time};
 
-const OFF_FOR: Duration = Duration::from_secs(10);
+/// A flood is taken to last this long after its last sign.
+pub(crate) const FLOOD_LASTS: Duration = Duration::from_secs(10);
 
 pub(crate) struct ErrorQueue {
     started: Instant,
@@ -33,7 +34,7 @@ impl ErrorQueue {
             if error.addr.is_some() && !self.icmp.take(Time::ZERO + self.started.elapsed()) {
                 // The kernel empties the queue.
                 set_option(socket, false);
-                self.off_until = Some(Instant::now() + OFF_FOR);
+                self.off_until = Some(Instant::now() + FLOOD_LASTS);
                 let _ = socket.take_error();
                 break;
             }

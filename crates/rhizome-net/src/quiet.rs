@@ -12,13 +12,12 @@ use std::time::{Duration, Instant};
 use quinn_udp::{RecvMeta, UdpSocketState};
 
 use crate::buffers::SmallBuffers;
+use crate::errors::FLOOD_LASTS;
 use crate::socket::RECEIVE_SLOT;
 
 const BATCH: usize = 16;
 /// Twelve neighbours send fewer packets than this between two beats, and the smallest buffer holds more.
 const CROWD: usize = 96;
-/// Anyone can send to this queue. After a crowd it wakes its owner like the first, so that it overflows no sooner.
-const WATCHED_FOR: Duration = Duration::from_secs(10);
 
 pub(crate) struct QuietQueue {
     pub socket: UdpSocket,
@@ -67,8 +66,9 @@ impl QuietQueue {
         self.waiting.pop_front_if(|(meta, _)| meta.timestamp <= Some(time))
     }
 
+    /// Anyone can send to this queue. After a crowd it wakes its owner like the first, so that it overflows no sooner.
     pub fn if_crowded(&self) -> Option<BorrowedFd<'_>> {
-        self.crowded_at.filter(|at| at.elapsed() < WATCHED_FOR).map(|_| self.socket.as_fd())
+        self.crowded_at.filter(|at| at.elapsed() < FLOOD_LASTS).map(|_| self.socket.as_fd())
     }
 }
 

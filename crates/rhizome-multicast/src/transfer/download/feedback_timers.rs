@@ -8,9 +8,13 @@ use std::time::Duration;
 use rhizome_link::Time;
 
 use crate::slot::{Slot, SlotSet, Slots};
+use crate::tick;
 
-/// The least time between two feedback frames to one peer.
-const MIN_GAP: Duration = Duration::from_millis(2);
+/// The least time between two feedback frames to one peer: the tick at a block's end. The peer would read closer
+/// ones in one turn.
+fn min_gap() -> Duration {
+    tick::PERIOD / 2
+}
 
 /// How many times news is repeated, right after it is first sent.
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +51,7 @@ impl FeedbackTimers {
         self.0.remove(slot);
     }
 
-    /// Schedules feedback for now, or as soon as [`MIN_GAP`] allows.
+    /// Schedules feedback for now, or as soon as [`min_gap`] allows.
     pub fn hurry(&mut self, now: Time, slot: Slot, repeats: Repeats) {
         if let Some(timer) = self.0.get_mut(slot) {
             timer.hurry(now, repeats);
@@ -107,7 +111,7 @@ impl FeedbackTimers {
         timer.sent_at = now;
         timer.due = if timer.repeats_left > 0 {
             timer.repeats_left -= 1;
-            now + MIN_GAP
+            now + min_gap()
         } else {
             period.map_or(Time::MAX, |period| now + period)
         };
@@ -116,7 +120,7 @@ impl FeedbackTimers {
 
 impl FeedbackTimer {
     fn hurry(&mut self, now: Time, repeats: Repeats) {
-        self.due = self.due.min(now.max(self.sent_at + MIN_GAP));
+        self.due = self.due.min(now.max(self.sent_at + min_gap()));
         self.repeats_left = self.repeats_left.max(repeats as u8);
     }
 }
