@@ -1,7 +1,5 @@
 //! Takes each frame to the component that it concerns.
 
-mod votes;
-
 use std::borrow::Cow;
 
 use bytes::Bytes;

@@ -10,6 +10,7 @@ mod peers;
 mod position;
 mod publishing;
 mod readiness;
+mod votes;
 mod witnesses;
 
 use rand::rngs::StdRng;
