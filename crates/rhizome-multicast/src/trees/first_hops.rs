@@ -1,7 +1,7 @@
 //! How the producer picks the neighbours that it sends each stripe to: its first hop, and any further roots.
 //!
-//! This is a greedy assignment. Each stripe goes to the neighbour for which `delay + handicap + n ×
-//! step` is least, `n` being the stripes that it would then have.
+//! This is a greedy assignment. Each stripe goes to the neighbour for which `delay + penalty + n ×
+//! step` is least, `n` being the stripes that it would then have. A lack of stake adds to that.
 //!
 //! A stripe's further roots should lie in other parts of the world. The producer knows only delays, so
 //! each of them is sought at a quantile of the neighbours' delays.
@@ -13,7 +13,7 @@ use rhizome_overlay::MAX_NEIGHBOURS;
 use rhizome_wire::wire::{Advert, Advertised, STRIPES};
 
 use super::forest::REFRESH;
-use super::link_cost::{LinkCost, step_ms};
+use super::link_cost::LinkCost;
 use super::plausibility::LONGEST_WAY_MS;
 use crate::slot::{PerSlot, Slot, Slots};
 
@@ -83,9 +83,10 @@ impl FirstHops {
             let crowding = if is_crowded { CROWDED_MS } else { 0.0 };
             f32::from(link.delay.abs_diff(best_delay))
                 + crowding
-                + link.handicap
+                + link.penalty
                 + silence
-                + stripes * step_ms(link.stripe_time.unwrap_or(0))
+                + link.low_stake
+                + stripes * link.first_hop_step_ms(is_crowded)
         };
         let mut delays = Vec::from_iter(links.values().map(|link| link.delay));
         delays.sort_unstable();
@@ -102,7 +103,8 @@ impl FirstHops {
             };
             let current = self.seats[seat]
                 .and_then(|(slot, _)| Some(cost(slot, links.get(slot)?, counts[slot], delay)));
-            if current.is_none_or(|current| best_cost + step_ms(0) / 2.0 < current) {
+            let margin = links.get(best).map_or(0.0, LinkCost::first_hop_margin_ms);
+            if current.is_none_or(|current| best_cost + margin < current) {
                 if let Some((old, _)) = self.seats[seat].replace((best, now)) {
                     counts[old] -= 1.0;
                 }

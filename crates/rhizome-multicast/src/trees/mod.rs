@@ -40,7 +40,7 @@ use rhizome_wire::wire::{Advert, MAX_ADVERTS};
 
 use self::forest::{Care, REFRESH};
 pub use self::forest::{Forest, USUAL_TREE_DELAY_MS};
-use self::link_cost::{LinkCost, stripe_time};
+use self::link_cost::{LinkCost, discount_rate, stripe_time};
 pub use self::plausibility::LONGEST_WAY_MS;
 use self::size::OwnLoad;
 pub use self::size::Size;
@@ -142,10 +142,11 @@ impl Trees {
     }
 
     /// Takes in an advert. Returns its forest, if some stripe of that still has no parent.
-    pub fn handle_advert(&mut self, slot: Slot, advert: Advert) -> Option<ForestId> {
+    pub fn handle_advert(&mut self, slot: Slot, mut advert: Advert) -> Option<ForestId> {
         let mut forests = self.forests.iter_mut();
         let (&id @ (producer, _), (forest, _)) =
             forests.find(|(_, (forest, _))| forest.is_for(&advert))?;
+        discount_rate(&mut advert, self.bits_per_s);
         if let Some(link) = self.links.get_mut(slot)
             && (producer == self.me || !self.expected.contains(&self.me))
         {
@@ -236,6 +237,12 @@ impl Trees {
         mut range: impl FnMut(PeerId) -> Option<Duration>,
         rng: &mut impl Rng,
     ) -> Reviewed {
+        for (slot, neighbour) in neighbours.sources() {
+            // The operator vouches for a pin, whatever its stake.
+            if let Some(link) = self.links.get_mut(slot).filter(|_| !neighbour.role.is_pinned()) {
+                link.read_stakes(&config.roster, self.me, neighbour.id);
+            }
+        }
         let mut review = Reviewed::default();
         let height = position.or(self.current_height).unwrap_or(newest);
         let (mut expected, large) = if self.named.is_empty() {
@@ -321,6 +328,7 @@ impl Trees {
 mod tests {
     use rand::SeedableRng;
     use rand::rngs::SmallRng;
+    use rhizome_overlay::{Member, Schedule};
     use rhizome_wire::wire::{Advertised, STRIPES};
 
     use super::*;
@@ -377,6 +385,52 @@ mod tests {
         [100, 100, 390].into_iter().enumerate().for_each(|(slot, ms)| node.hear(slot, offer(ms)));
         node.review();
         assert_eq!([0, 1, 2].map(|slot| node.children_of(slot)), [16, 16, 0]);
+    }
+
+    /// How many stripes a node takes from, or as the producer gives to, the last of twelve equally near neighbours.
+    /// That one has a `claimed` stripe time, and the others 300 Mbit/s.
+    fn stripes_of_last(me: PeerId, mbit: u64, poor: &[PeerId], claimed: u32) -> usize {
+        let mut node = Node::new(me, &[20; 12]);
+        node.around.trees.set_rate(mbit * 1_000_000);
+        let roster = &node.config.roster;
+        let stake = |id| if poor.contains(&id) { 1 } else { 10 };
+        let members =
+            roster.ids().map(|id| Member { stake: stake(id), ..roster.member(id).clone() });
+        let roster = Roster::new("test", 1500, 16 << 20, Schedule::Any, members.collect());
+        node.config.roster = roster.unwrap().into();
+        for slot in 0..12 {
+            let advert = advert(if me == ME { offer(100) } else { Advertised::Nothing });
+            let stripe_time = if slot == 11 { claimed } else { 11_250 };
+            let advert = Advert { stripe_time, load: 32, ..advert };
+            node.around.trees.handle_advert(slot, advert);
+        }
+        node.review();
+        let forest = node.around.trees.forest((PRODUCER, Size::Large)).unwrap();
+        let given = (0..STRIPES).filter(|&stripe| forest.first_hop(stripe) == Some(11));
+        if me == ME { node.children_of(11) } else { given.count() }
+    }
+
+    #[test]
+    fn a_wide_line_wins_more_stripes_and_no_claim_wins_most() {
+        for (me, mbit, expected) in [
+            (ME, 300, 5..=10),
+            (ME, 10_000, 5..=16),
+            (PRODUCER, 300, 2..=3),
+            (PRODUCER, 10_000, 5..=5),
+        ] {
+            assert!(stripes_of_last(me, mbit, &[], 11_250) <= 3);
+            for claimed in [0, 1_400] {
+                let won = stripes_of_last(me, mbit, &[], claimed);
+                assert!(expected.contains(&won), "{won} at {me:?}, {mbit} Mbit/s, for {claimed}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_poor_neighbour_relays_only_to_the_poor() {
+        let won = |me, poor: &[PeerId]| stripes_of_last(me, 300, poor, 11_250);
+        assert_eq!([won(ME, &[peer(11)]), won(PRODUCER, &[peer(11), PRODUCER])], [0, 0]);
+        assert!(won(ME, &[peer(11), ME]) >= 2);
     }
 
     #[test]

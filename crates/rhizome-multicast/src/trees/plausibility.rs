@@ -89,6 +89,8 @@ mod tests {
         lag: 0,
         narrowness: 0.0,
         stripe_time: None,
+        low_stake: 0.0,
+        penalty: 0.0,
     };
 
     /// The best stripe as believed 100 ms from the producer, if so many are offered at no distance.
