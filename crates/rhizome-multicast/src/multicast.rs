@@ -27,7 +27,7 @@ use crate::sampler::Sampler;
 use crate::score::Scores;
 use crate::slot::{Sender, Slot};
 use crate::tick::{self, Tick};
-use crate::time::{LONGEST_STALL, TIMER_SLACK, Timer};
+use crate::time::{LONGEST_STALL, ON_TIME, TIMER_SLACK, Timer};
 use crate::transfer::{Link, Stage, Transfer};
 use crate::transfers::Transfers;
 use crate::uplink::{Outgoing, Queued, Transmit, Uplink, Urgency};
@@ -450,6 +450,9 @@ impl<B: Backend> Multicast<B> {
     /// Takes in the links' latest estimates, and sets the rates by them.
     pub fn refresh_links(&mut self, now: Time) {
         let before = self.around.congestion.uplink_rate();
+        let stakes_differ = self.config.roster.relative_stake(self.around.me) != 1.0;
+        let spare = if stakes_differ { ON_TIME / 10 } else { Duration::ZERO };
+        self.around.spare_bytes = (before as f64 / 8.0 * spare.as_secs_f64()) as usize;
         self.out.counters.rate_cuts += self.around.refresh(now, |id| self.overlay.stats(id));
         // What the node's own uplink drops is not its neighbours' waste.
         let congestion = &self.around.congestion;

@@ -25,6 +25,9 @@ pub struct Neighbourhood {
     pub me: PeerId,
     /// How many members the roster has.
     pub members: usize,
+    /// A neighbour may take all of a block of up to this many bytes from this node. Where stakes differ, an honest
+    /// one may have no other that is rich or honest. Among equals it is 0.
+    pub spare_bytes: usize,
     pub tuning: Tuning,
     pub neighbours: Neighbours,
     pub congestion: Congestion,
@@ -47,7 +50,18 @@ impl Neighbourhood {
         let trace = Recorder::new(TRACE_BYTES);
         let scores = scores.with_trace(trace.clone());
         let socket = SocketLag::default();
-        Neighbourhood { me, members, tuning, neighbours, congestion, scores, trees, socket, trace }
+        Neighbourhood {
+            me,
+            members,
+            spare_bytes: 0,
+            tuning,
+            neighbours,
+            congestion,
+            scores,
+            trees,
+            socket,
+            trace,
+        }
     }
 
     /// Gives a new neighbour a slot, if one is free.

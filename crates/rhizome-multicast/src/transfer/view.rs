@@ -49,6 +49,8 @@ pub(super) struct View<'a, B: Backend> {
     pub forest: Option<&'a Forest>,
     /// How many members the roster has.
     pub members: usize,
+    /// See [`Neighbourhood::spare_bytes`].
+    pub spare_bytes: usize,
     pub tuning: &'a Tuning,
     pub trace: &'a Recorder,
     /// How far the node is behind its socket.
@@ -76,6 +78,7 @@ impl<'a, B: Backend> View<'a, B> {
             scores,
             forest,
             members,
+            spare_bytes: around.spare_bytes,
             tuning,
             trace,
             socket_lag,

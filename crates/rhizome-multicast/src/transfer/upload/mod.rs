@@ -175,7 +175,8 @@ impl Upload {
         let (sources, admitted) = (view.block.sources() as f32, view.peers.complete(slot) as f32);
         // A wasteful peer is served last, and so may not get as far as that share.
         let allowed = if self.is_wasteful(slot) { 0.0 } else { sources * UNADMITTED_SHARE };
-        taken > sources * GREEDY_SHARE || taken > admitted + allowed
+        let is_costly = view.block.header().fields().geometry.block_len() > view.spare_bytes;
+        (is_costly && taken > sources * GREEDY_SHARE) || taken > admitted + allowed
     }
 
     /// Forgets what the peers have been sent in vain.
