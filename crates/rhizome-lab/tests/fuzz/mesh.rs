@@ -90,7 +90,9 @@ impl<B: LabBackend> Script<'_, B> {
             },
             6 => self.sign_header(argument, flag),
             7 => {
-                let frame = Frame::Adverts(vec![self.advert(index)]);
+                let large = self.advert(index);
+                let producer = std::array::from_fn(|at| IDENTITIES[index % 4].key()[8 + at]);
+                let frame = Frame::Adverts(vec![Advert { producer, ..large.clone() }, large]);
                 self.send(frame.to_vec(), flag);
             }
             8 => {

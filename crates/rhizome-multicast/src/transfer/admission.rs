@@ -51,6 +51,7 @@ impl<B: Backend> Transfer<B> {
         self.availability.leave(slot);
         self.download.leave(slot);
         self.upload.leave(slot);
+        self.bystanders.leave(slot);
         if let Some(seeding) = &mut self.seeding {
             seeding.leave(slot);
         }

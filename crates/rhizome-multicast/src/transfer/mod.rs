@@ -17,6 +17,7 @@
 mod admission;
 mod assembly;
 mod availability;
+mod bystanders;
 mod download;
 mod feedback;
 mod peer_set;
@@ -40,6 +41,7 @@ use rhizome_wire::wire::{Feedback, Frame, PieceHead, RankReport, STRIPES};
 use self::assembly::{Arrival, Completion};
 pub use self::assembly::{Assembly, Stage};
 use self::availability::Availability;
+use self::bystanders::Bystanders;
 pub use self::download::Review;
 use self::download::{Download, Repeats};
 pub use self::feedback::{queue_feedback, ranks_at_rest};
@@ -72,6 +74,7 @@ pub struct Transfer<B: Backend> {
     peer_set: PeerSet,
     download: Download,
     upload: Upload,
+    bystanders: Bystanders,
     seeding: Option<Seeding>,
     spread: Option<Spread>,
     /// An earlier transfer of the block has exchanged pieces.
@@ -98,6 +101,7 @@ impl<B: Backend> Transfer<B> {
             peer_set: PeerSet::default(),
             download: Download::new(geometry.generations()),
             upload: Upload::new(geometry.generations()),
+            bystanders: Bystanders::default(),
             seeding: None,
             spread: None,
             is_resumed: false,
@@ -651,7 +655,8 @@ impl<B: Backend> Transfer<B> {
         }
         for slot in self.download.feedback().poll_due(now).iter() {
             let Some(neighbour) = around.neighbours.get(slot) else { continue };
-            let (view, block) = (self.view(now, around), &self.assembly);
+            let block = &self.assembly;
+            let view = View::new(now, block, &self.availability, around);
             let mut reports = feedback::ranks(block);
             if let Some(seeding) = &self.seeding {
                 seeding.understate(&view, slot, &mut reports);
@@ -666,12 +671,15 @@ impl<B: Backend> Transfer<B> {
                 }
             }
             let needs_header = !view.peers.has_answered(slot) && view.is_live();
-            if needs_header {
-                let (age, header) = (block.announced_age(now), block.header().as_bytes());
-                uplink.queue_control(neighbour.id, &Frame::Header { age, header });
+            if self.bystanders.poll(&view, slot, &reports, uplink.feedback_at(slot)) {
+                if needs_header {
+                    let (age, header) = (block.announced_age(now), block.header().as_bytes());
+                    uplink.queue_control(neighbour.id, &Frame::Header { age, header });
+                }
+                let (header, is_recovering) = (block.header(), self.is_recovering(now));
+                queue_feedback(now, uplink, neighbour, header, backlog, is_recovering, &reports);
+                uplink.record_feedback(now, slot);
             }
-            let (header, is_recovering) = (block.header(), self.is_recovering(now));
-            queue_feedback(now, uplink, neighbour, header, backlog, is_recovering, &reports);
 
             // At a fixed period, every request could meet the same periodic outage.
             let period = view.feedback_period().mul_f32(rng.random_range(0.75..1.25));

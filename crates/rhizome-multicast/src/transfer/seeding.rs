@@ -18,6 +18,7 @@ use std::collections::BTreeSet;
 
 use rhizome_codec::Geometry;
 use rhizome_link::{PeerId, Time};
+use rhizome_overlay::MAX_NEIGHBOURS;
 use rhizome_trace::Stage;
 use rhizome_wire::wire::{RankReport, STRIPES};
 
@@ -47,16 +48,12 @@ const DEEP_FROM: usize = 100;
 /// is a half.
 const HALF_RELIABLE_MS: f32 = 60.0;
 
-/// The offset in the producer's queue, in milliseconds behind first copies to first hops, of a
-/// generation that nobody has been sent and that another neighbour requests.
-const UNSENT_MS: f32 = 100.0;
-/// The offset of a generation that some neighbour has been sent already.
+/// The offset in the producer's queue, in milliseconds behind first copies, of a generation that some
+/// neighbour has been sent already. One that nobody has been sent goes halfway between.
 const SECOND_COPY_MS: f32 = 200.0;
-/// Added to a second copy's offset for each reliable neighbour that holds the generation.
+/// Added to a second copy's offset for each reliable neighbour that holds the generation. A requester
+/// with no reliability waits as if a quarter of all neighbours did.
 const EACH_HOLDER_MS: f32 = 300.0;
-/// Added to a second copy's offset if the requester's reliability is 0, and in proportion above
-/// that.
-const UNRELIABLE_MS: f32 = 900.0;
 
 /// The first copy of one generation.
 #[derive(Clone, Copy, Debug)]
@@ -288,9 +285,9 @@ impl Seeding {
         if is_first_copy || stands_in {
             return if self.failing.contains(slot) { SECOND_COPY_MS } else { 0.0 };
         }
-        let for_peer = (1.0 - reliability) * UNRELIABLE_MS;
+        let for_peer = (1.0 - reliability) * EACH_HOLDER_MS * (MAX_NEIGHBOURS / 4) as f32;
         if sent_to.is_empty() {
-            return UNSENT_MS + for_peer / 4.0;
+            return SECOND_COPY_MS / 2.0 + for_peer / 4.0;
         } else if sent_to.contains(slot) {
             return SECOND_COPY_MS + for_peer;
         }

@@ -78,6 +78,8 @@ pub struct Forest {
     /// this node's adverts has copies left to send.
     is_unsettled: bool,
     started_at: Time,
+    /// Until then the forest is reviewed as if its producer were next.
+    brisk_until: Time,
     reviewed_at: Time,
 }
 
@@ -99,6 +101,7 @@ impl Forest {
             tree_delay: USUAL_TREE_DELAY_MS,
             is_unsettled: true,
             started_at: now,
+            brisk_until: now + YOUNG_FOR,
             reviewed_at: Time::ZERO,
         }
     }
@@ -166,6 +169,11 @@ impl Forest {
         self.producer == advert.producer
     }
 
+    /// A small block has come. On a fast chain the next follows soon, and the trees must have mended by then.
+    pub(super) fn keep_brisk(&mut self, until: Time) {
+        self.brisk_until = until;
+    }
+
     /// Whether the forest is due for a review.
     pub(super) fn is_due(&self, now: Time, care: Care) -> bool {
         let interval = match care {
@@ -174,7 +182,7 @@ impl Forest {
                 return self.heard.iter().any(|heard| self.sent.get(heard.0).is_none());
             }
             _ if self.is_unsettled && self.is_incomplete() => Duration::ZERO,
-            _ if self.is_unsettled && (self.is_young(now) || care == Care::Pressing) => {
+            _ if self.is_unsettled && (now < self.brisk_until || care == Care::Pressing) => {
                 Timer::Upkeep.period() * 3 / 4
             }
             _ => REFRESH / 4,

@@ -182,6 +182,9 @@ impl Trees {
         let (size, small_until) = (Size::of(header), self.small_until.get_or_insert(now));
         if size == Size::Small {
             *small_until = now + LIVE_FOR;
+            if let Some((forest, _)) = self.forests.get_mut(&(root, size)) {
+                forest.keep_brisk(now + LIVE_FOR);
+            }
             if producer == self.me {
                 self.own_load.record_block(now, header);
             }
@@ -250,10 +253,12 @@ impl Trees {
         } else {
             (self.named.clone(), MAX_FORESTS / 2)
         };
+        let mut small = MAX_EXPECTED;
         if self.small_until.is_some_and(|until| until <= now) {
             expected.truncate(large);
+            small = large / 2;
         }
-        for (size, count) in [(Size::Large, large), (Size::Small, MAX_EXPECTED)] {
+        for (size, count) in [(Size::Large, large), (Size::Small, small)] {
             for &producer in expected.iter().take(count) {
                 review.started |= self.tend(now, now, config, (producer, size));
             }
@@ -473,13 +478,13 @@ mod tests {
     }
 
     #[test]
-    fn a_small_blocks_stripe_has_three_roots_from_near_to_far() {
-        let mut node = Node::new(PRODUCER, &[2, 4, 6, 8, 90, 92, 94, 96, 200, 202, 204, 206]);
+    fn a_small_blocks_stripe_has_four_roots_from_near_to_far() {
+        let mut node = Node::new(PRODUCER, &[2, 4, 6, 100, 102, 104, 200, 202, 204, 300, 302, 304]);
         (0..12).for_each(|slot| node.hear(slot, Advertised::Nothing));
         node.review();
         let forest = node.around.trees.forest((PRODUCER, Size::Small)).unwrap();
         for stripe in 0..STRIPES {
-            assert!(forest.roots(stripe).map(|slot| slot / 4).eq([0, 1, 2]));
+            assert!(forest.roots(stripe).map(|slot| slot / 3).eq([0, 1, 2, 3]));
         }
     }
 
@@ -497,7 +502,7 @@ mod tests {
             node.around.trees.forests().count()
         };
         let counts = [None, Some(1 << 20), Some(1000)].map(&mut tended_after);
-        assert_eq!(counts, [16 + 24, 16 + 16, 16 + 24]);
+        assert_eq!(counts, [16 + 24, 16 + 8, 16 + 24]);
     }
 
     #[test]

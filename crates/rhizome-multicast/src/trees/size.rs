@@ -15,11 +15,10 @@ use rhizome_wire::wire::STRIPES;
 use super::USUAL_TREE_DELAY_MS;
 use crate::time::{LIVE_FOR, in_ms};
 
-/// The most roots of a stripe.
-const MAX_ROOTS: usize = 3;
+/// A divisor of [`STRIPES`].
 const SMALL_STRIPES: usize = 8;
-const _: () =
-    assert!(STRIPES.is_multiple_of(SMALL_STRIPES) && MAX_ROOTS * SMALL_STRIPES <= STRIPES);
+/// The most roots of a stripe. So a producer has as many children in either forest.
+const MAX_ROOTS: usize = STRIPES / SMALL_STRIPES;
 
 /// The size of the blocks that a forest carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,10 +29,10 @@ pub enum Size {
 
 impl Size {
     /// A block is small if it would not fill the stripes of a large forest, and its producer can send it to
-    /// all roots in a quarter of the usual tree delay.
+    /// all roots in a third of the usual tree delay.
     pub fn of(header: &Header) -> Size {
         let copies_ms = in_ms(seeding_time(header)) * MAX_ROOTS as f32;
-        let is_quick = copies_ms * 4.0 <= f32::from(USUAL_TREE_DELAY_MS);
+        let is_quick = copies_ms * 3.0 <= f32::from(USUAL_TREE_DELAY_MS);
         if header.geometry.sources() <= STRIPES && is_quick { Size::Small } else { Size::Large }
     }
 
@@ -100,6 +99,6 @@ mod tests {
             (1..=100).for_each(|index| load.record_block(at(index * interval_ms), block.fields()));
             load.roots(at(100 * interval_ms + rest_ms))
         };
-        assert_eq!([roots(100, 0), roots(70, 0), roots(30, 0), roots(30, 4000)], [3, 2, 1, 3]);
+        assert_eq!([roots(200, 0), roots(70, 0), roots(30, 0), roots(30, 4000)], [4, 2, 1, 4]);
     }
 }

@@ -119,6 +119,8 @@ struct Outlet {
     rations: Budget,
     /// When it was last sent a burst of the background class.
     background_at: Time,
+    /// When it was last sent feedback on a block in memory.
+    feedback_at: Time,
     /// A full queue on the way would drop all but the first packet of a send.
     is_contested: bool,
 }
@@ -154,6 +156,7 @@ impl Uplink {
             replies: Budget::per_second(500, 200),
             rations: Budget::per_second(16, 256),
             background_at: Time::ZERO,
+            feedback_at: Time::ZERO,
             is_contested: false,
         };
         self.links.insert(slot, link);
@@ -218,6 +221,16 @@ impl Uplink {
     /// Whether a neighbour that has had too much of a block may have one more generation now.
     pub fn allow_ration(&mut self, now: Time, slot: Slot) -> bool {
         self.links.get_mut(slot).is_some_and(|link| link.rations.take(now))
+    }
+
+    pub fn record_feedback(&mut self, now: Time, slot: Slot) {
+        if let Some(link) = self.links.get_mut(slot) {
+            link.feedback_at = now;
+        }
+    }
+
+    pub fn feedback_at(&self, slot: Slot) -> Time {
+        self.links.get(slot).map_or(Time::ZERO, |link| link.feedback_at)
     }
 
     pub fn has_control(&self) -> bool {

@@ -39,6 +39,8 @@ use crate::uplink::{Outgoing, Priority, Queued, Uplink};
 /// A relay spends one piece to save one node this many milliseconds. This sets how many bytes go on
 /// redundancy, and so how many are left for parity.
 const PIECE_MS: f32 = 6.0;
+/// The same in a small block without parity, where every repair holds up the whole block.
+const BARE_PIECE_MS: f32 = 1.0;
 
 /// A generation counts as *wasted* once one peer has been sent this many datagrams of it. That is
 /// three times what a generation takes at 30 % loss, and nearly twice what it takes at 60 %.
@@ -594,11 +596,13 @@ fn redundancy<B: Backend>(
         + view.tree_delay_ms()
         - in_ms(age)
         - priority::reach_ms(view, generation, slot, neighbour);
+    let is_bare = view.block.root().1 == Size::Small && view.block.geometry().parity_count() == 0;
+    let node_ms = if is_bare { BARE_PIECE_MS } else { PIECE_MS };
     let piece_ms = match view.advertised(slot, generation) {
         // At the producer a repair delays every node, but so does each extra piece.
         _ if view.block.is_own() => pace_ms,
-        Advertised::Subscription { size, .. } => PIECE_MS / f32::from(size.max(1)),
-        _ => PIECE_MS,
+        Advertised::Subscription { size, .. } => node_ms / f32::from(size.max(1)),
+        _ => node_ms,
     };
     // Wander lengthens every repair, but `lean` has no bytes to spare for that.
     let repair_ms =
