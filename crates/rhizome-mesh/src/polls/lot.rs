@@ -13,12 +13,13 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rhizome_link::{PeerId, Time};
+use rhizome_multicast::time::STALE_AFTER;
 use rhizome_overlay::{PublicKey, WitnessSet};
 
 use super::POLL_EVERY;
 use super::holdings::Holdings;
 use super::panel::Panel;
-use super::read::{Asker, Read, STALE_AFTER};
+use super::read::{Asker, Read};
 
 /// The lookouts have so many seats. Nine of them are among a given third at one node in 2,800.
 const LOOKOUTS: usize = 10;

@@ -22,7 +22,7 @@ use rhizome_link::{PeerId, Time};
 use rhizome_multicast::config::Config;
 use rhizome_multicast::neighbourhood::Neighbourhood;
 use rhizome_multicast::report::NotReady;
-use rhizome_multicast::time::FROZEN_AFTER;
+use rhizome_multicast::time::{FROZEN_AFTER, STALE_AFTER};
 use rhizome_overlay::{PublicKey, Votes};
 use rhizome_wire::names::{BlockName, Height};
 use rhizome_wire::spans::Spans;
@@ -35,7 +35,7 @@ use self::lot::Lot;
 pub(crate) use self::panel::Office;
 use self::panel::Panel;
 pub(crate) use self::read::Word;
-use self::read::{Asker, Read, STALE_AFTER};
+use self::read::{Asker, Read};
 use crate::table::Table;
 
 /// How often a node polls when nobody waits for the result.

@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::report::NotReady;
-use rhizome_multicast::time::ASK_AGAIN_AFTER;
-pub(super) use rhizome_multicast::time::STALE_AFTER;
+use rhizome_multicast::time::{ASK_AGAIN_AFTER, STALE_AFTER};
 use rhizome_overlay::{PublicKey, Votes};
 use rhizome_wire::names::Height;
 use rhizome_wire::spans::{self, Spans};

@@ -77,7 +77,7 @@ impl<B: Backend> Transfer<B> {
         }
     }
 
-    /// Makes a neighbour a peer, if the [`peer_set`] has room. Returns whether it is one now.
+    /// Makes a neighbour a peer, if the set of peers has room. Returns whether it is one now.
     ///
     /// This is the only way to become a peer, and only peers are asked for pieces, sent pieces or
     /// have their pieces used. The limit is waived for an exchange `after_fault`, once the block is

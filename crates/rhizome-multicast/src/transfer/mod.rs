@@ -59,14 +59,12 @@ use crate::neighbourhood::Neighbourhood;
 use crate::output::Output;
 use crate::score::Observation;
 use crate::slot::{Slot, SlotSet};
-use crate::time::ms;
+use crate::time::{SAVE_EVERY, ms};
 use crate::uplink::{Outgoing, Queued, Uplink};
 
 /// The block is *ending* once a piece arrives of one of this many last source generations, or of
 /// parity. From then on, any delay in verifying delays the whole block.
 const LAST_GENERATIONS: usize = 20;
-/// How long a disk that refused a block is left alone.
-const STORE_RETRY: Duration = Duration::from_secs(1);
 
 pub struct Transfer<B: Backend> {
     assembly: Assembly<B>,
@@ -509,7 +507,7 @@ impl<B: Backend> Transfer<B> {
     }
 
     pub fn end_storing(&mut self, now: Time, stored: bool) {
-        self.assembly.end_storing(stored, now + STORE_RETRY);
+        self.assembly.end_storing(stored, now + SAVE_EVERY);
     }
 
     /// See [`Assembly::starved_for`].
