@@ -32,9 +32,9 @@ impl<B: Backend> Multicast<B> {
             return None;
         }
         let has_room = self.out.uplink.padding_at() <= now + self.lead(now);
-        let (route, datagram) =
+        let (sending, datagram) =
             self.with_votes(|votes, node| votes.poll_transmit(now, has_room, node))?;
         out.extend_from_slice(&datagram);
-        Some(Sending::single(route, datagram.len()))
+        Some(sending)
     }
 }

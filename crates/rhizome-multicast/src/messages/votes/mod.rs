@@ -27,7 +27,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use rhizome_link::{Budget, DirectHead, Dropped, Pacer, PeerId, Route, Time, ip_overhead};
+use rhizome_link::{Budget, DirectHead, Dropped, Pacer, PeerId, Sending, Time, ip_overhead};
 use rhizome_overlay::PublicKey;
 
 use self::inbound::Inbound;
@@ -175,12 +175,12 @@ impl Votes {
         now: Time,
         has_room: bool,
         node: &mut Surroundings<'_>,
-    ) -> Option<(Route, Vec<u8>)> {
+    ) -> Option<(Sending, Vec<u8>)> {
         loop {
-            if let Some((route, datagram)) = self.ways.poll_transmit() {
+            if let Some((sending, datagram)) = self.ways.poll_transmit() {
                 self.counters.datagrams += 1;
-                self.counters.bytes += (datagram.len() + ip_overhead(route.remote)) as u64;
-                return Some((route, datagram));
+                self.counters.bytes += (datagram.len() + ip_overhead(sending.route.remote)) as u64;
+                return Some((sending, datagram));
             }
             let is_due = |&lane: &Lane| {
                 has_room && self.agenda[lane as usize].first().is_some_and(|&(at, _)| at <= now)

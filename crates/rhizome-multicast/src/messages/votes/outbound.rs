@@ -27,7 +27,7 @@ const CODED_GAP: Duration = Duration::from_micros(100);
 const RESERVE: usize = 40;
 /// A member that leaves packets unanswered for this long is sought by every way.
 const SEEK_AFTER: Duration = Duration::from_millis(700);
-/// After this long it is sent nothing but hellos. The kernel charges the socket for datagrams to a dead host.
+/// After this long it is sent nothing but hellos.
 const ABSENT_AFTER: Duration = Duration::from_secs(2);
 
 /// Votes of one shard go before coded ones.

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use rhizome_link::{Addresses, Budget, DirectHead, Dropped, PeerId, Route, Time};
+use rhizome_link::{Addresses, Budget, DirectHead, Dropped, PeerId, Route, Sending, Time};
 use rhizome_overlay::{PublicKey, Standing};
 
 use super::packet::{MAX_NAMED, Packet, ShortKey};
@@ -118,7 +118,7 @@ pub struct Ways {
     hops: BTreeMap<PeerId, Hop>,
     /// For the members that have used up their own rations.
     relayed: Budget,
-    outbox: VecDeque<(Route, Vec<u8>)>,
+    outbox: VecDeque<(Sending, Vec<u8>)>,
 }
 
 impl Default for Ways {
@@ -223,7 +223,7 @@ impl Ways {
         !self.outbox.is_empty()
     }
 
-    pub fn poll_transmit(&mut self) -> Option<(Route, Vec<u8>)> {
+    pub fn poll_transmit(&mut self) -> Option<(Sending, Vec<u8>)> {
         self.outbox.pop_front()
     }
 
@@ -246,10 +246,14 @@ impl Ways {
         let heard = self.hops.get(&to).and_then(|hop| hop.heard);
         let heard = heard.filter(|&(_, at)| now - at < HEARD_FOR).map(|(route, _)| route);
         if let Some(route) = node.link(to).or(heard) {
-            self.outbox.push_back((route, datagram));
+            self.outbox.push_back((Sending::single(route, datagram.len()), datagram));
         } else {
-            let routes = node.messages.routes(now, to, (node.locate)(to));
-            self.outbox.extend(routes.map(|route| (route, datagram.clone())));
+            // The kernel charges the socket for 3 s for each datagram to a dead host of its own subnet.
+            for route in node.messages.routes(now, to, (node.locate)(to)) {
+                let sending =
+                    Sending { is_expendable: true, ..Sending::single(route, datagram.len()) };
+                self.outbox.push_back((sending, datagram.clone()));
+            }
         }
     }
 }

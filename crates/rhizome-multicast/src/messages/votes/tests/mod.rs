@@ -143,6 +143,20 @@ fn an_absent_member_costs_a_few_hellos_and_gets_the_recent_votes_on_its_return()
 }
 
 #[test]
+fn only_what_goes_to_a_member_that_is_heard_may_fill_the_socket() {
+    let mut net = Net::new(2, &[], 0.0);
+    net.isolate(1);
+    net.send(0, None, b"a vote").unwrap();
+    net.run(3000);
+    assert!(net.expendable > 0 && net.expendable == net.log.len());
+    net.cuts.clear();
+    net.run(1000);
+    net.expendable = 0;
+    assert_all_reach_all(&mut net, &[0, 1]);
+    assert_eq!(net.expendable, 0);
+}
+
+#[test]
 fn hidden_members_speak_only_to_their_sentries_and_outlive_one_of_two() {
     let mut net = Net::new(8, &[6, 7], 0.1);
     let pins = [(6, 1), (6, 2), (7, 3), (7, 4)];

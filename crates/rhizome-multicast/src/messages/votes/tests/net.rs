@@ -41,6 +41,8 @@ pub struct Net {
     pub cuts: BTreeSet<(usize, usize)>,
     /// Every datagram so far, lost or not.
     pub log: Vec<Sent>,
+    /// How many of those a crowded socket would have withheld.
+    pub expendable: usize,
     flying: VecDeque<(u64, Sent)>,
     rng: StdRng,
 }
@@ -88,6 +90,7 @@ impl Net {
             loss,
             cuts: BTreeSet::new(),
             log: Vec::new(),
+            expendable: 0,
             flying: VecDeque::new(),
             rng: StdRng::seed_from_u64(1),
         }
@@ -143,11 +146,12 @@ impl Net {
         for _ in 0..ms {
             let now = at(self.ms);
             for (from, sender) in self.nodes.iter_mut().enumerate() {
-                while let Some((route, datagram)) =
+                while let Some((sending, datagram)) =
                     sender.with(|votes, node| votes.poll_transmit(now, true, node))
                 {
                     assert!(datagram.len() <= MAX_VOTES_LEN);
-                    let to = usize::from(route.remote.port() - 7000);
+                    let to = usize::from(sending.route.remote.port() - 7000);
+                    self.expendable += usize::from(sending.is_expendable);
                     if let Some(opened) = &mut sender.opened {
                         opened.insert(to);
                     }
