@@ -280,8 +280,8 @@ impl DownlinkControl {
         // Most lines are as fast down as up, and few are slower.
         self.ceiling = HEADROOM * uplink.max(FIRST_GUESS).max(self.peak).min(self.most);
         self.is_at_most = self.most < FIRST_GUESS || self.useful.at(now) > ALIKE * self.most;
-        if host.rivals.on_downlink {
-            self.meter.limit.record_rival(now);
+        if let Some(rivals) = host.rivals {
+            self.meter.limit.record_idle(now, rivals.on_downlink);
         }
         if now > self.peak_fades_at {
             (self.peak, self.peak_fades_at) = (ALIKE * self.peak, now + LAPSE);

@@ -142,8 +142,8 @@ pub(super) struct Limit {
     /// For how long the node has sent beside that flow since its queue last dropped much.
     spared: Duration,
     peak: Peak,
-    /// When the first and the last were judged of the latest samples in a row that met a queue.
-    queued: (Time, Time),
+    /// Since when all samples have met a queue, with no idle time between them.
+    queued_since: Option<Time>,
     /// The last change, until the trace takes it.
     pub decision: Option<Decision>,
 }
@@ -182,8 +182,15 @@ impl Limit {
         self.bottleneck
     }
 
-    /// Takes note that another flow shares the bottleneck.
-    pub fn record_rival(&mut self, now: Time) {
+    /// Takes note that the node is idle, and whether another flow has a queue at the bottleneck.
+    pub fn record_idle(&mut self, now: Time, has_queue: bool) {
+        self.queued_since = None;
+        if has_queue {
+            self.record_rival(now);
+        }
+    }
+
+    fn record_rival(&mut self, now: Time) {
         if self.rival.replace(now + 2 * LAPSE).is_none() {
             self.spared = Duration::ZERO;
         }
@@ -279,19 +286,19 @@ impl Limit {
         if !sample.is_train {
             self.peak.record(now, sample.offered * passed.unwrap_or(1.0).min(1.0));
         }
-        let is_heavy = is_dropping && evidence.survival < ALIKE * ALIKE;
-        self.spared = if is_heavy { Duration::ZERO } else { self.spared + sample.length };
-        let stays_queued = evidence.queue_exceeds(SLIGHT_QUEUE) && now - self.queued.1 < 2 * HOLD;
-        self.queued = (if stays_queued { self.queued.0 } else { now }, now);
-        if self.is_swamped() {
-            self.rival = None;
-        }
+        self.watch_rival(now, sample);
         let effect = match passed {
+            None if self.has_loss_ended(now, sample) => {
+                (self.rate, self.step, self.streak) = (self.uncut(), 0.0, 0);
+                self.bottleneck = Bottleneck::Queue;
+                Effect::Undone
+            }
             None => self.handle_uncongested(sample),
             Some(passed) => self.handle_congested(now, sample, passed),
         };
         if self.rate != before {
             let reason = match effect {
+                Effect::Undone if !is_dropping => "the loss has ended",
                 Effect::Undone => "sending less did not cure the loss",
                 Effect::Clean if sample.is_train => "a probe got through",
                 _ if sample.is_train => "a probe found this rate",
@@ -304,10 +311,21 @@ impl Limit {
         effect
     }
 
+    fn watch_rival(&mut self, now: Time, sample: &Sample) {
+        let evidence = sample.common.at_best;
+        let is_heavy = self.is_dropping(&evidence) && evidence.survival < ALIKE * ALIKE;
+        self.spared = if is_heavy { Duration::ZERO } else { self.spared + sample.length };
+        self.queued_since =
+            evidence.queue_exceeds(SLIGHT_QUEUE).then_some(self.queued_since.unwrap_or(now));
+        if self.is_swamped(now) {
+            self.rival = None;
+        }
+    }
+
     /// Whether a queue has stood for longer than a fair share needs for a block. A line that has all but failed
     /// can look like a shared one, because links take most of its drops for outages.
-    fn is_swamped(&self) -> bool {
-        self.queued.1 - self.queued.0 > LAPSE
+    fn is_swamped(&self, now: Time) -> bool {
+        self.queued_since.is_some_and(|since| now - since > LAPSE)
     }
 
     fn is_filled(&self, sample: &Sample) -> bool {
@@ -360,6 +378,20 @@ impl Limit {
         }
     }
 
+    /// Whether a clean sample has carried twice as much as those that have just lost most of their packets.
+    /// No bottleneck does that, so the cuts were for an outage.
+    fn has_loss_ended(&self, now: Time, sample: &Sample) -> bool {
+        let refuted = self.strains.iter().take(self.streak).filter(|strain| {
+            now - strain.at < HOLD
+                && strain.load > ALIKE * sample.offered
+                && strain.load * strain.survival < sample.offered / 2.0
+        });
+        !self.policy.is_shared
+            && self.rate < self.uncut()
+            && self.passed_at_worst(sample).is_none()
+            && refuted.count() >= 2
+    }
+
     fn handle_uncongested(&mut self, sample: &Sample) -> Effect {
         if self.passed(&sample.common.at_worst, sample).is_some() {
             return Effect::Disputed;
@@ -402,7 +434,7 @@ impl Limit {
             (true, false) => Bottleneck::Policer,
         };
         let had_rival = self.has_rival();
-        if !self.is_swamped() && self.shows_rival(&strain, &evidence) {
+        if !self.is_swamped(now) && self.shows_rival(&strain, &evidence) {
             self.record_rival(now);
         }
         let is_random = is_filled
@@ -411,6 +443,9 @@ impl Limit {
             && self.is_random(&strain, evidence.error);
         if is_random {
             self.excused = (strain.survival, now + EXCUSE);
+            // Earlier cuts, from far above any recent load, may have been for a real bottleneck.
+            let tried = self.strains.iter().map(|strain| strain.load).fold(0.0, f64::max);
+            self.uncut.0 = self.uncut.0.min(tried / strain.survival);
         }
         if is_random || (self.has_rival() && !had_rival) {
             (self.rate, self.step, self.streak) = (self.uncut(), 0.0, 0);
@@ -437,11 +472,11 @@ impl Limit {
         if is_filled && (strain.has_queue || !is_dropping || has_overshot) {
             (self.confirmed_at, self.lapses_at) = (now, now + LAPSE);
         }
-        // A full queue is shared in proportion to what is offered to it.
-        let is_short =
-            is_filled && strain.load * strain.survival < (FAIR_SHARE * self.rate).min(FIRST_GUESS);
-        if self.is_contested() && is_dropping && is_short && strain.capacity >= self.rate {
-            self.step = 2.0 * SEARCH_STEP;
+        // A full queue is shared in proportion to what is offered to it. A rival leaves about a quarter of
+        // the packets, so four times the first guess is enough.
+        let is_short = is_filled && is_dropping && strain.survival < ALIKE * FAIR_SHARE;
+        if self.is_contested() && is_short && strain.capacity >= self.rate {
+            self.step = (4.0 * FIRST_GUESS / self.rate - 1.0).clamp(0.0, 1.0);
             return Effect::Congested;
         }
         if (is_near || strain.has_queue) && (is_filled || !self.is_searching()) {
@@ -935,6 +970,39 @@ mod tests {
             limit.rate() / MBIT
         };
         assert_eq!([rate_after(10.0), rate_after(0.0)], [10.0, 200.0]);
+    }
+
+    #[test]
+    fn a_full_queue_whose_throughput_swings_has_a_rival_and_a_steady_one_has_fallen() {
+        let (most, little) = (filled(400.0, 0.8, 25.0), filled(400.0, 0.1, 25.0));
+        assert_eq!(uplink_after(400.0, &[most, little, little, little, little]), 40.0);
+        assert_eq!(uplink_after(400.0, &[little, little, most, little, little, little]), 400.0);
+    }
+
+    #[test]
+    fn a_queue_that_never_drains_ends_a_fair_share() {
+        let mut limit = Limit::new(at(0), uplink::POLICY, 300.0 * MBIT, 300.0 * MBIT);
+        limit.record_idle(at(0), true);
+        for ms in (0..4000).step_by(50) {
+            limit.update(at(ms), &filled(300.0, if ms % 200 == 0 { 0.9 } else { 0.1 }, 25.0));
+            assert_eq!(limit.is_contested(), at(ms) <= at(0) + LAPSE, "{ms}");
+        }
+    }
+
+    #[test]
+    fn the_first_clean_sample_after_an_outage_takes_back_its_cuts() {
+        let outage = [filled(1000.0, 0.05, 0.0); 3];
+        assert_eq!(uplink_after(1000.0, &outage), 200.0);
+        assert_eq!(
+            uplink_after(1000.0, &[&outage[..], &[filled(200.0, 1.0, 0.0)]].concat()),
+            1000.0
+        );
+    }
+
+    #[test]
+    fn drops_under_a_light_load_cut_the_uplink_to_the_best_recent_throughput() {
+        let light = Sample { offered: 400.0 * MBIT, ..filled(2400.0, 0.6, 0.0) };
+        assert_eq!(uplink_after(2400.0, &[light; 5]), 240.0);
     }
 
     #[test]

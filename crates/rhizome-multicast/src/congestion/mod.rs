@@ -87,7 +87,8 @@ struct Host {
     excused: f64,
     /// See [`Congestion::wander`].
     wander: Duration,
-    rivals: Rivals,
+    /// `None` unless the node is idle, and has had the feedback on all that it sent.
+    rivals: Option<Rivals>,
 }
 
 pub struct Congestion {
@@ -173,11 +174,7 @@ impl Congestion {
         self.wander.update(stats, is_idle && !is_starved);
         let is_quiet = is_idle && !self.uplink.awaits_feedback();
         let explained = Duration::from_secs_f64(excused) + self.wander();
-        let rivals = if is_quiet {
-            self.idle_queues.update(now, stats, explained)
-        } else {
-            Rivals::default()
-        };
+        let rivals = is_quiet.then(|| self.idle_queues.update(now, stats, explained));
         let host = Host { is_idle, is_starved, excused, wander: self.wander(), rivals };
         let (cuts, narrow_paths) = self.uplink.update(now, stats, host);
         for (slot, &rate) in narrow_paths.iter() {
@@ -261,10 +258,12 @@ impl Congestion {
     }
 
     /// The rate at which the node offers to relay. While the uplink's is only a guess it offers a
-    /// quarter, so that a node which has just restarted on a slow line draws few children.
+    /// quarter, so that a node which has just restarted on a slow line draws few children. So does a node
+    /// whose downlink is too slow for large blocks, where each stripe waits for all the others.
     pub fn relay_rate(&self) -> u64 {
         let rate = self.uplink_rate().min(self.downlink_rate());
-        if self.uplink.found().is_some() { rate } else { rate / 4 }
+        let keeps_up = self.downlink_rate() as f64 > FIRST_GUESS / 3.0;
+        if self.uplink.found().is_some() && keeps_up { rate } else { rate / 4 }
     }
 
     /// The limit on all arrivals together, if there is one.

@@ -19,7 +19,7 @@ const OUTWARD: Direction = |link| link.outward.queue;
 const INWARD: Direction = |link| link.inward.queue;
 
 /// Where another flow has a queue just now.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Rivals {
     pub on_uplink: bool,
     pub on_downlink: bool,
@@ -48,5 +48,30 @@ impl IdleQueues {
             on_uplink: is_shared(outward, OUTWARD, INWARD),
             on_downlink: is_shared(inward, INWARD, OUTWARD),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{at, link};
+
+    /// The rivals on the uplink and on the downlink, if so many of twelve links have these queues.
+    fn rivals(links: usize, queues_ms: [u64; 2]) -> [bool; 2] {
+        let stats = (0..12).map(|slot| {
+            let mut stats = link(at(1000), 20);
+            if slot < links {
+                [stats.outward.queue, stats.inward.queue] = queues_ms.map(Duration::from_millis);
+            }
+            (slot, stats)
+        });
+        let rivals = IdleQueues::default().update(at(1000), &stats.collect(), Duration::ZERO);
+        [rivals.on_uplink, rivals.on_downlink]
+    }
+
+    #[test]
+    fn only_a_queue_on_nearly_all_links_in_one_direction_is_a_rivals() {
+        assert_eq!([rivals(10, [20, 0]), rivals(10, [0, 20])], [[true, false], [false, true]]);
+        assert_eq!([rivals(9, [900, 0]), rivals(12, [20, 20])], [[false; 2]; 2]);
     }
 }

@@ -259,8 +259,8 @@ impl UplinkControl {
             self.baselines.set_overall_loss(slot, stats.loss_out);
             self.read(slot, stats.outward, host.is_idle);
         }
-        if host.rivals.on_uplink {
-            self.limit.record_rival(now);
+        if let Some(rivals) = host.rivals {
+            self.limit.record_idle(now, rivals.on_uplink);
         }
         let (mut cuts, mut narrow) = (0, Slots::default());
         while let Some((interval, links)) = self.poll_answered(now, host) {
