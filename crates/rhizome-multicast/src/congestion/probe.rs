@@ -16,7 +16,7 @@ use std::time::Duration;
 use rhizome_link::{BULK_OVERHEAD, Time, YOUTH};
 
 use super::limit::{ALIKE, Bottleneck, Effect, FIRST_STEP, HOLD, LAPSE, Limit, SEARCH_STEP};
-use super::sample::Common;
+use super::sample::{Common, Sample};
 use super::{FIRST_GUESS, IDLE_AFTER, INTERVAL};
 
 /// The payload of a packet of padding in bytes, which fits the smallest MTU.
@@ -66,6 +66,8 @@ pub(super) struct Probe {
     next: Option<Purpose>,
     /// How many trains the latest search has had.
     searched: u8,
+    /// Some train has clearly overloaded the line, or blocks have passed.
+    has_met_line: bool,
     /// The loss [at worst](Common::at_worst) of the train at the first guess, during its search.
     guess_loss: f64,
     /// When the next train may leave an idle node.
@@ -125,9 +127,13 @@ impl Probe {
     }
 
     /// Takes in the verdict on the latest train. One that showed nothing is repeated later.
-    pub fn handle_effect(&mut self, now: Time, effect: Effect, limit: &Limit) {
+    pub fn handle_effect(&mut self, now: Time, sample: &Sample, effect: Effect, limit: &Limit) {
         let Some(Train { purpose, .. }) = self.train else { return };
         let is_policed = limit.bottleneck() == Bottleneck::Policer;
+        let passed = sample.common.at_best.survival * sample.stretch;
+        self.has_met_line |= self.earned.is_some()
+            || passed < 1.0 / (1.0 + SEARCH_STEP)
+            || (effect == Effect::Congested && !is_policed);
         let may_be_random = limit.is_slow() && self.searched == 1;
         self.next = match (effect, purpose) {
             // Only a queue proves a slow rate. Drops may be random, so try a far higher rate as well.
@@ -142,6 +148,8 @@ impl Probe {
             (Effect::Disputed, Purpose::Check) => None,
             (Effect::Clean | Effect::Disputed | Effect::Undone, _) => Some(Purpose::Double),
             (_, Purpose::Guess) if is_policed => Some(Purpose::Control),
+            // A young baseline can be too low, and then every train seems to lose a little.
+            (_, Purpose::Check | Purpose::Double) if !self.has_met_line => Some(Purpose::Double),
             (_, Purpose::Guess | Purpose::Control | Purpose::Double) => Some(Purpose::Check),
             (_, Purpose::Check | Purpose::Return) => None,
         };

@@ -144,6 +144,14 @@ fn padding_finds_the_uplink_through_random_loss_and_then_stops() {
 }
 
 #[test]
+fn trains_that_all_lose_a_little_more_than_the_baseline_do_not_end_the_search() {
+    let mut node = Node::new(10_000.0, None);
+    (node.liars, node.lie) = (12, 0.9);
+    node.run(5000, |_| {});
+    assert!(node.uplink_mbit() > 1000.0, "{}", node.uplink_mbit());
+}
+
+#[test]
 fn a_slow_rate_from_before_a_silence_is_tested_as_the_next_block_begins() {
     let mut node = Node::new(20.0, None);
     node.run(5000, |_| {});

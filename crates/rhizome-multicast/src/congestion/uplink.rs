@@ -273,7 +273,7 @@ impl UplinkControl {
             let is_heavy = common.survival < ALIKE || common.queue_exceeds(2.0 * SLIGHT_QUEUE);
             if sample.is_train {
                 narrow = narrow_paths(&interval, &links, &sample);
-                self.probe.handle_effect(now, effect, &self.limit);
+                self.probe.handle_effect(now, &sample, effect, &self.limit);
                 self.is_measured |= effect != Effect::Unclear;
             } else if is_heavy && self.are_most(links.len()) {
                 self.congested_until = now + HOLD;
