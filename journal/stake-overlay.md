@@ -13,7 +13,7 @@ All figures are simulated, in milliseconds, from one run each. Unless stated the
 | Trees at the true rate | 10 | 480 | |
 | A handicap for poorer parents | 10 | 212 | 233 |
 
-Those runs predate [the ledger](ledger.md). With it, and the last fix below, 100 blocks took 194 and 289 on seeds 4 and 5. No honest node took over 365.
+Those runs predate the ledger for each neighbour. With it, and the last fix below, 100 blocks took 194 and 289 on seeds 4 and 5. No honest node took over 365.
 
 ## The lab's stakes
 
