@@ -234,7 +234,7 @@ fn a_parent_that_is_waiting_itself_is_given_far_longer_than_one_that_keeps_a_gen
 #[test]
 fn the_less_a_link_loses_the_sooner_a_request_times_out() {
     let asks_at = |loss| {
-        let mut node = Node { loss, ..Node::live() };
+        let mut node = Node { loss, ..Node::live_at_pace(0) };
         node.hear_has(NEAR, 1);
         node.asks_near_at(true)
     };

@@ -21,10 +21,11 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 use rhizome_link::Time;
+use rhizome_overlay::MAX_NEIGHBOURS;
 use rhizome_wire::wire::{Advert, Advertised, STRIPES};
 
 use super::link_cost::{LinkCost, step_ms};
-use super::plausibility::{Bounds, LONGEST_WAY_MS};
+use super::plausibility::Bounds;
 use crate::slot::{PerSlot, Slot, Slots, median};
 use crate::time::LIVE_FOR;
 
@@ -110,6 +111,8 @@ struct Prices {
 pub(super) struct Parents {
     stripes: [Stripe; STRIPES],
     bounds: Bounds,
+    /// Enough neighbours are no suspects for a stripe to do without a parent, rather than have a suspect as one.
+    has_choice: bool,
     /// What is added to each neighbour's offers to make them plausible, in milliseconds.
     corrections: PerSlot<u16>,
     flapping_ms: PerSlot<f32>,
@@ -120,6 +123,7 @@ impl Default for Parents {
         Parents {
             stripes: [Stripe::default(); STRIPES],
             bounds: Bounds::new(0.0),
+            has_choice: false,
             corrections: PerSlot::default(),
             flapping_ms: PerSlot::default(),
         }
@@ -157,6 +161,8 @@ impl Parents {
             self.corrections[slot] = relay.map_or(0, |link| self.bounds.correction(advert, link));
         }
 
+        let sound = inputs.links.values().filter(|link| !link.is_suspect);
+        self.has_choice = sound.count() * 3 >= MAX_NEIGHBOURS;
         let mut prices = self.prices(inputs.heard);
         let mut chosen = Chosen { changes: 0, is_unsettled: false };
         let first = rng.random_range(0..STRIPES);
@@ -189,11 +195,7 @@ impl Parents {
                     let gain = cost(current) - best_cost;
                     chosen.is_unsettled |= gain > 0.0;
                     let chance = gain / (prices.step[best.parent] * DAMPING);
-                    // So long a detour is by way of a suspect further up, and no matter of load.
-                    let is_detour =
-                        current.distance > best.distance.saturating_add(LONGEST_WAY_MS / 4);
-                    let moves = gain > 0.0 && (rng.random::<f32>() < chance || is_detour);
-                    Some(if moves { best } else { current })
+                    Some(if gain > 0.0 && rng.random::<f32>() < chance { best } else { current })
                 }
                 (current, best) => current.or(best.map(|(route, _)| route)),
             };
@@ -265,7 +267,8 @@ impl Parents {
     fn route_via(&self, parent: Slot, stripe: usize, inputs: &Inputs<'_>) -> Option<Route> {
         match inputs.heard.get(parent)?.stripes[stripe] {
             Advertised::Offer { distance, hops } if hops < MAX_HOPS => {
-                let is_refused = inputs.is_young && Some(parent) != inputs.producer;
+                let is_refused =
+                    (inputs.is_young || self.has_choice) && Some(parent) != inputs.producer;
                 let link =
                     inputs.links.get(parent).filter(|link| !(link.is_suspect && is_refused))?;
                 let distance = link.extend(distance).saturating_add(self.corrections[parent]);

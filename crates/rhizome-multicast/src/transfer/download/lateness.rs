@@ -160,7 +160,8 @@ impl<B: Backend> Lateness<'_, B> {
     fn repair_time(&self) -> Option<Duration> {
         let &Lateness { view, generation, request, neighbour, .. } = self;
         let state = view.block.generation(generation);
-        let last = state.last_arrival().filter(|last| last.at > request.at)?;
+        let is_from_sender = self.pending.sent_by.contains(request.sender);
+        let last = state.last_arrival().filter(|last| last.at > request.at && is_from_sender)?;
         let is_short = view.now >= neighbour.run_settles_at()
             && (last.last_run || state.shape().pieces - state.rank() <= FEW)
             && !view.can_wait(generation, request.sender);
