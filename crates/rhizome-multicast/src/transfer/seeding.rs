@@ -300,12 +300,15 @@ impl Seeding {
     /// What became of a first hop's copies, once each has had its time. It is returned only once.
     ///
     /// A copy is late if it was not passed on, and no other neighbour had it within the first hop's limit. A first
-    /// hop withholds if most of its copies are late, and it passes on none while others do.
+    /// hop withholds if most of its copies are late, and it passes on none. If no other does either, the
+    /// verdict waits for the deadline.
     pub fn poll_conduct<B: Backend>(&mut self, view: &View<'_, B>) -> Vec<(PeerId, Observation)> {
         let mut conduct = Vec::new();
         let is_relaying = |slot| self.passed_on_share(view, slot) > 0.0;
-        let is_seeded = view.is_live() && (self.has_got_out() || !view.is_before_deadline());
-        if !is_seeded || !view.peers.peers().iter().any(is_relaying) {
+        let is_plain = self.has_got_out() && view.peers.peers().iter().any(is_relaying);
+        // Only another neighbour can show that a generation has got on.
+        if !view.is_live() || view.neighbours.len() < 2 || (view.is_before_deadline() && !is_plain)
+        {
             return conduct;
         }
         for (slot, hop) in view.peer_links() {
@@ -526,6 +529,7 @@ mod tests {
     fn first_hops_that_pass_nothing_on_do_not_excuse_each_other() {
         let (withheld, served) = (Some(Observation::Withheld), Some(Observation::Served));
         assert_eq!(verdicts([600, 550, 500, 100], 3), [withheld, withheld, withheld, served]);
+        assert_eq!(verdicts([600, 550, 500, 450], 4), [withheld; 4]);
     }
 
     #[test]
