@@ -40,6 +40,23 @@ fn a_tcp_flow_on_the_producers_line_does_not_wear_its_rate_down() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+fn a_bbr_flow_on_the_producers_line_makes_no_block_late() {
+    let beside = scenario(include_str!("../../../../scenarios/profiles/beside-bbr.toml"));
+    assert_never_broken("on-time", on_seeds_up_to(6, beside));
+}
+
+/// Half of this line is outside the envelope, and needs about a second for a block.
+#[test]
+fn a_producer_holds_a_share_of_a_slower_line_beside_bbr_too() {
+    let mesh = "nodes = 12\nblocks = 4\nwarmup_s = 8\nmbit = 300\nlinks.loss = 0.02";
+    let flow = "fault = [{ do = 'traffic', nodes = 'producers', flow = 'bbr', at_s = 0.8 }]";
+    let run = play(&scenario(&format!("{mesh}\n{flow}")), Arithmetic::Hollow, 1);
+    let report = check::judge(run.records);
+    assert!(report.latency_ms.overall.is_some_and(|times| times.max < 2500.0), "{report}");
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
 fn a_majority_of_slow_relays_does_not_make_the_others_late() {
     assert_kept("on-time", &["slow-majority"]);
 }
@@ -61,7 +78,6 @@ fn good_nodes_among_a_majority_of_slow_relays_are_lean() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke on-time")]
 fn the_block_after_fast_lines_have_fallen_to_the_slowest_is_on_time() {
     assert_kept("on-time", &["lines-fall"]);
 }
