@@ -10,6 +10,7 @@
 //!   host has asked for, and gets no receipt.
 //! - A rival is sought only once over half have answered, so a node that is cut off with a loser does not take it.
 //! - A pin's rival is no vote. It is sought only after the first header's block, and never takes that header's place.
+//! - A cancel or the judge refuses one block. That ends the wait at a height only if over half hold no other there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,6 +19,7 @@ use rhizome_link::{PeerId, Time};
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::wire::{Names, NamesRequest, Post};
 
+use crate::gate::Gate;
 use crate::polls::Polls;
 use crate::search::Searches;
 use crate::survey::Survey;
@@ -75,7 +77,7 @@ impl Inquiries {
     pub fn handle_upkeep(
         &mut self,
         now: Time,
-        stuck: &[Height],
+        (stuck, table): (&[Height], &Table),
         polls: &Polls,
         searches: &Searches,
     ) {
@@ -90,7 +92,9 @@ impl Inquiries {
         if self.round.is_some() || stuck.is_empty() {
             return;
         }
-        let mut heights = polls.awaited(stuck);
+        let any_refused =
+            stuck.iter().any(|&height| !table.listed(height).is_some_and(Entry::is_lacking));
+        let mut heights = polls.awaited(now, stuck, any_refused);
         let inquiry = |height: &Height| self.by_height.get(height);
         heights.retain(|height| inquiry(height).is_none_or(|inquiry| inquiry.is_due(now)));
         heights.sort_by_key(|height| inquiry(height).map_or(0, |inquiry| inquiry.failures));
@@ -111,15 +115,19 @@ impl Inquiries {
         now: Time,
         named: Vec<(Height, Vec<BlockHash>)>,
         table: &mut Table,
+        gate: &mut Gate,
     ) -> Vec<BlockName> {
         let busy = self.by_height.values().filter(|inquiry| inquiry.sought.is_some()).count();
-        let begin = |(height, hashes): (Height, Vec<BlockHash>)| {
+        let begin = |(height, mut hashes): (Height, Vec<BlockHash>)| {
+            let likeliest = *hashes.first()?;
+            hashes.retain(|&hash| {
+                hash == likeliest || !is_refused(BlockName { height, hash }, table, gate)
+            });
             let inquiry = Some(self.by_height.entry(height).or_default())
                 .filter(|inquiry| inquiry.is_due(now))?;
-            let hash = *hashes.get(inquiry.failures as usize % hashes.len().max(1))?;
+            let hash = hashes[inquiry.failures as usize % hashes.len()];
             let name = BlockName { height, hash };
-            inquiry.sought = table.aim_at(name, hash == hashes[0]).then_some(hash);
-            inquiry.sought.map(|_| name)
+            inquiry.aim_at(now, (name, hash == likeliest), table, gate).then_some(name)
         };
         named.into_iter().filter_map(begin).take(MAX_SOUGHT.saturating_sub(busy)).collect()
     }
@@ -151,16 +159,23 @@ impl Inquiries {
     }
 
     /// Decides the heights of which the survey has shown enough, and gives the blocks to search for.
-    pub fn poll_sought(&mut self, now: Time, polls: &Polls, table: &mut Table) -> Vec<BlockName> {
+    pub fn poll_sought(
+        &mut self,
+        now: Time,
+        polls: &Polls,
+        table: &mut Table,
+        gate: &mut Gate,
+    ) -> Vec<BlockName> {
         let Some(round) = &mut self.round else { return Vec::new() };
         let (waited, mut sought) = (now - round.began, Vec::new());
         round.heights.retain(|&height| {
-            let Some(entry) = table.listed(height).filter(|entry| entry.is_awaited()) else {
+            let is_in_doubt = || gate.in_doubt(table).any(|other| other == height);
+            if !table.listed(height).map_or_else(is_in_doubt, Entry::is_awaited) {
                 return false;
-            };
+            }
             let inquiry = self.by_height.entry(height).or_default();
             let Some(Choice { hash, is_outvoted }) =
-                inquiry.choose(entry, &round.survey, waited, polls)
+                inquiry.choose((height, table, gate), &round.survey, waited, polls)
             else {
                 if waited >= GIVE_UP_AFTER {
                     inquiry.fail(now);
@@ -168,8 +183,7 @@ impl Inquiries {
                 return waited < GIVE_UP_AFTER;
             };
             let name = BlockName { height, hash };
-            if table.aim_at(name, is_outvoted) {
-                inquiry.sought = Some(hash);
+            if inquiry.aim_at(now, (name, is_outvoted), table, gate) {
                 inquiry.tried.insert(hash);
                 sought.push(name);
             }
@@ -190,17 +204,34 @@ impl Inquiry {
         self.failures += 1;
     }
 
-    /// The block to seek at an entry's height, if the answers so far are enough to tell.
+    /// Returns whether to search for the block. See [`Table::aim_at`].
+    fn aim_at(
+        &mut self,
+        now: Time,
+        (name, is_outvoted): (BlockName, bool),
+        table: &mut Table,
+        gate: &mut Gate,
+    ) -> bool {
+        if table.lacks(name.height) {
+            gate.handle_named(name.height, is_refused(name, table, gate));
+            self.fail(now);
+        }
+        self.sought = table.aim_at(name, is_outvoted).then_some(name.hash);
+        self.sought.is_some()
+    }
+
+    /// The block to seek at a height, if the answers so far are enough to tell.
     fn choose(
         &mut self,
-        entry: &Entry,
+        (height, table, gate): (Height, &Table, &Gate),
         survey: &Survey,
         waited: Duration,
         polls: &Polls,
     ) -> Option<Choice> {
-        let (first, mut namers) = (entry.header.hash(), BTreeMap::<_, Vec<(PeerId, Post)>>::new());
+        let (entry, mut namers) = (table.listed(height), BTreeMap::<_, Vec<(PeerId, Post)>>::new());
+        let first = entry.map(|entry| entry.header.hash()).or(gate.ignored_at(height).next())?;
         for (member, sheet) in survey.sheets() {
-            if let Some(name) = sheet.names.get(&entry.height()).filter(|name| name.is_held) {
+            if let Some(name) = sheet.names.get(&height).filter(|name| name.is_held) {
                 namers.entry(name.hash).or_default().push((member, sheet.post));
             }
         }
@@ -213,25 +244,47 @@ impl Inquiry {
             return Some(Choice { hash, is_outvoted: hash != first });
         }
         let answered = survey.sheets().map(|(member, sheet)| (member, sheet.post));
-        let is_unopposed = !entry.is_spoilt() && namers.keys().eq([&first]);
+        let is_refused = |hash| is_refused(BlockName { height, hash }, table, gate);
+        let is_unopposed = !entry.is_some_and(Entry::is_spoilt)
+            && !is_refused(first)
+            && namers.keys().eq([&first]);
         if !is_unopposed && (waited < SETTLE_AFTER || !polls.is_most(answered, true)) {
             return None;
         }
-        let names = survey.sheets().filter_map(|(_, sheet)| sheet.names.get(&entry.height()));
+        let names = survey.sheets().filter_map(|(_, sheet)| sheet.names.get(&height));
         let rivals = names.filter(|name| !name.is_held && name.hash != first);
         for rival in rivals.filter(|_| polls.is_second_hand()) {
             namers.entry(rival.hash).or_default();
             // To aim at a block that has failed its hash would excuse the height.
-            if !entry.has_misdecoded {
+            if !entry.is_some_and(|entry| entry.has_misdecoded) {
                 namers.entry(first).or_default();
             }
+        }
+        let with_none_of_use = survey.sheets().filter(|(_, sheet)| {
+            let name = sheet.names.get(&height);
+            name.is_none_or(|name| !name.is_held || is_refused(name.hash))
+        });
+        if !polls.is_most(with_none_of_use.map(|(member, sheet)| (member, sheet.post)), true) {
+            namers.retain(|&hash, _| !is_refused(hash));
+        } else if is_refused(first) {
+            namers.entry(first).or_default();
         }
         self.tried.retain(|hash| namers.contains_key(hash));
         if self.tried.len() == namers.len() {
             self.tried.clear();
         }
         let untried = namers.iter().filter(|(hash, _)| !self.tried.contains(hash));
-        let (&hash, _) = untried.max_by_key(|&(&hash, who)| (who.len(), hash == first))?;
+        let (&hash, _) =
+            untried.max_by_key(|&(&hash, who)| (!is_refused(hash), who.len(), hash == first))?;
         Some(Choice { hash, is_outvoted })
     }
+}
+
+/// Whether the host has cancelled a block, or the judge has turned it down.
+fn is_refused(name: BlockName, table: &Table, gate: &Gate) -> bool {
+    table.is_cancelled(name)
+        || match table.listed(name.height) {
+            Some(entry) => entry.refused.contains(&name.hash),
+            None => gate.ignored_at(name.height).any(|hash| hash == name.hash),
+        }
 }

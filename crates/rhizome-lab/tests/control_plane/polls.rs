@@ -521,45 +521,57 @@ fn a_roster_that_lacks_one_new_member_keeps_nobody_unready() {
 
 #[test]
 fn a_node_that_has_cancelled_one_producers_block_does_not_deny_anothers() {
-    let mut net = Net::new(8, roster(members(8, 2), Schedule::Any));
-    net.start_all();
-    cut_off(&mut net, [1, 7]);
-    let (now, rival) = (net.now, bytes(1, 1000, 1));
-    net.mesh(7).cancel(now, BlockName { height: Height(1), hash: <Hollow>::hash(&rival) });
-    assert_eq!(net.publish(1, 1, rival), Ok(()));
-    net.run(500);
-    net.stop(1);
-    confirm(&mut net, 1);
-    net.nodes[7].side = 0;
-    for wait in [0, 15_000] {
-        net.run(wait);
-        assert_eq!(net.request(7, 1), "not_ready", "after {wait} ms");
+    for (cancels_both, answer) in [(true, "not_ready"), (false, "200")] {
+        let mut net = Net::new(8, roster(members(8, 2), Schedule::Any));
+        net.start_all();
+        cut_off(&mut net, [1, 7]);
+        let (now, rival) = (net.now, bytes(1, 1000, 1));
+        net.mesh(7).cancel(now, BlockName { height: Height(1), hash: <Hollow>::hash(&rival) });
+        assert_eq!(net.publish(1, 1, rival), Ok(()));
+        net.run(500);
+        net.stop(1);
+        confirm(&mut net, 1);
+        if cancels_both {
+            let (now, confirmed) = (net.now, net.dud(0, 1, 0).name());
+            net.mesh(7).cancel(now, confirmed);
+        }
+        net.nodes[7].side = 0;
+        for wait in [0, 15_000] {
+            net.run(wait);
+            assert_eq!(net.request(7, 1), answer, "after {wait} ms");
+        }
     }
 }
 
 #[test]
 fn nor_does_one_that_has_cancelled_a_block_which_the_sole_producer_has_forgotten() {
-    let mut net = Net::new(8, roster(members(8, 1), Schedule::Any));
-    net.start_all();
-    cut_off(&mut net, [0, 7]);
-    let (now, forgotten) = (net.now, bytes(1, 1000, 1));
-    net.mesh(7).cancel(now, BlockName { height: Height(1), hash: <Hollow>::hash(&forgotten) });
-    assert_eq!(net.publish(0, 1, forgotten), Ok(()));
-    net.run(500);
-    net.wipe(0);
-    net.nodes[0].side = 0;
-    net.start(0);
-    net.run(15_000);
-    assert_eq!(net.publish(0, 1, bytes(1, 1000, 0)), Ok(()));
-    net.run(10);
-    assert!(net.confirm(0, 1).is_safe());
-    // The answers to a poll may come before the second header does.
-    for node in &mut net.nodes[..7] {
-        node.filter = Some(Box::new(|frame| !matches!(frame, Frame::Header { .. })));
+    for (cancels_both, answer) in [(true, "not_ready"), (false, "200")] {
+        let mut net = Net::new(8, roster(members(8, 1), Schedule::Any));
+        net.start_all();
+        cut_off(&mut net, [0, 7]);
+        let (now, forgotten) = (net.now, bytes(1, 1000, 1));
+        net.mesh(7).cancel(now, BlockName { height: Height(1), hash: <Hollow>::hash(&forgotten) });
+        assert_eq!(net.publish(0, 1, forgotten), Ok(()));
+        net.run(500);
+        net.wipe(0);
+        net.nodes[0].side = 0;
+        net.start(0);
+        net.run(15_000);
+        assert_eq!(net.publish(0, 1, bytes(1, 1000, 0)), Ok(()));
+        net.run(10);
+        assert!(net.confirm(0, 1).is_safe());
+        // The answers to a poll may come before the second header does.
+        for node in &mut net.nodes[..7] {
+            node.filter = Some(Box::new(|frame| !matches!(frame, Frame::Header { .. })));
+        }
+        if cancels_both {
+            let (now, confirmed) = (net.now, net.dud(0, 1, 0).name());
+            net.mesh(7).cancel(now, confirmed);
+        }
+        net.nodes[7].side = 0;
+        assert!(net.run_until(15_000, |net| net.is_ready(7)));
+        assert_eq!(net.request(7, 1), answer);
     }
-    net.nodes[7].side = 0;
-    assert!(net.run_until(15_000, |net| net.is_ready(7)));
-    assert_eq!(net.request(7, 1), "not_ready");
 }
 
 #[test]

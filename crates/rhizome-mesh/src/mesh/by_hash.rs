@@ -129,9 +129,10 @@ impl<B: Backend> Mesh<B> {
             &self.inventories,
             &self.gate,
         );
-        self.inquiries.handle_upkeep(now, &stuck, &self.polls, &self.searches);
-        let mut sought = self.inquiries.poll_sought(now, &self.polls, &mut self.table);
-        sought.extend(self.inquiries.seek(now, self.epochs.names_to_copy(&stuck), &mut self.table));
+        self.inquiries.handle_upkeep(now, (&stuck, &self.table), &self.polls, &self.searches);
+        let Mesh { inquiries, table, gate, .. } = self;
+        let mut sought = inquiries.poll_sought(now, &self.polls, table, gate);
+        sought.extend(inquiries.seek(now, self.epochs.names_to_copy(&stuck), table, gate));
         sought.extend(self.table.poll_unstored_rivals(now));
         for name in sought {
             self.searches.begin_unasked(now, name, &self.multicast.transfers);

@@ -60,13 +60,13 @@ impl Holdings<'_> {
     }
 
     /// Whether the block at a height is held, or is none that this node waits for: the height is closed,
-    /// the host has stored a rival, or it has cancelled the block or its judge has turned it down. A dispute is no excuse.
+    /// the host has stored a rival, or the members hold only what it has cancelled or turned down. A dispute is no excuse.
     pub fn has(&self, height: Height) -> bool {
         match self.table.listed(height) {
             _ if self.table.unstored_rival(height).is_some() => false,
             Some(entry) => !entry.is_awaited(),
             None if height <= self.table.floor() => true,
-            None => self.gate.has_turned_down(height, self.table),
+            None => self.gate.excuses(height, self.table),
         }
     }
 

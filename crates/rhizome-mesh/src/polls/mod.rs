@@ -433,8 +433,11 @@ impl Polls {
     }
 
     /// See [`Read::awaited`].
-    pub fn awaited(&self, stuck: &[Height]) -> Vec<Height> {
-        self.witnesses.awaited(stuck, &self.asker)
+    /// A block that this node refuses never comes. If `any_refused`, members that have missed the last poll are not counted on.
+    pub fn awaited(&self, now: Time, stuck: &[Height], any_refused: bool) -> Vec<Height> {
+        let wanted = self.witnesses.wanted;
+        let since = if any_refused && now - wanted >= POLL_EVERY / 2 { wanted } else { Time::ZERO };
+        self.witnesses.awaited(stuck, since, &self.asker)
     }
 
     /// The highest height at or above which most members hold a block, or 0.

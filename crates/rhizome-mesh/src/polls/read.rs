@@ -235,13 +235,16 @@ impl Read {
 
     /// Those of the `stuck` heights that members hold, if they alone keep enough members from agreeing. The heights
     /// that most hold come first. Members count before they are in office, since they may wait for this node.
-    pub fn awaited(&self, stuck: &[Height], asker: &Asker) -> Vec<Height> {
+    /// Only votes from `since` on can do without the holders.
+    pub fn awaited(&self, stuck: &[Height], since: Time, asker: &Asker) -> Vec<Height> {
         let latest = |key: &PublicKey| self.voters.get(key)?.latest.as_ref();
         let holds = |answer: &Answer, height| answer.held.iter().any(|span| span.contains(height));
         let holds_none = |answer: &Answer| !stuck.iter().any(|height| holds(answer, height));
         if !self.is_enough(asker, &|key| latest(key).is_some())
             || self.is_enough(asker, &|key| {
-                latest(key).is_some_and(|answer| answer.is_vote && holds_none(answer))
+                latest(key).is_some_and(|answer| {
+                    answer.is_vote && answer.asked_at >= since && holds_none(answer)
+                })
             })
         {
             return Vec::new();

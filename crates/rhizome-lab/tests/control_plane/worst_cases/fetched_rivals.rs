@@ -153,9 +153,12 @@ fn nor_do_those_that_fetch_it_during_the_handover_and_restart() {
 
 #[test]
 fn nor_do_those_that_had_cancelled_either_block() {
-    for (cancels_winner, restarts) in [(false, false), (false, true), (true, false)] {
+    for (cancels_loser, restarts) in [(true, false), (true, true), (false, false)] {
         let (mut net, loser, winner) = confirmed_without_the_heirs();
-        cancel(&mut net, HEIRS, if cancels_winner { winner } else { loser });
+        cancel(&mut net, HEIRS, winner);
+        if cancels_loser {
+            cancel(&mut net, HEIRS, loser);
+        }
         hand_over(&mut net, HEIRS);
         assert!(HEIRS.clone().all(|node| net.undelivered(node, [1]) == 1));
         HEIRS.filter(|_| restarts).for_each(|node| net.start(node));
@@ -164,9 +167,18 @@ fn nor_do_those_that_had_cancelled_either_block() {
 }
 
 #[test]
-fn a_name_whose_block_is_out_of_reach_is_handed_on_and_stalls_no_handover() {
+fn those_that_had_cancelled_only_the_loser_copy_the_winner() {
     let (mut net, loser, winner) = confirmed_without_the_heirs();
     cancel(&mut net, HEIRS, loser);
+    hand_over(&mut net, HEIRS);
+    assert!(HEIRS.clone().all(|node| net.mesh(node).holds(winner)));
+    assert_ready_only_with(&mut net, HEIRS, winner);
+}
+
+#[test]
+fn a_name_whose_block_is_out_of_reach_is_handed_on_and_stalls_no_handover() {
+    let (mut net, loser, winner) = confirmed_without_the_heirs();
+    [loser, winner].into_iter().for_each(|name| cancel(&mut net, HEIRS, name));
     hand_over(&mut net, HEIRS);
     move_to_side(&mut net, 0..6, 1);
     // A node follows only an epoch that its own or its wished witnesses name.

@@ -1,5 +1,6 @@
 //! Cuts, lies and races that aim at the weakest point of a quorum's rule.
 
+mod cancelled_losers;
 mod fetched_rivals;
 mod guard;
 mod handover;
