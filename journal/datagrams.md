@@ -75,6 +75,8 @@ Among 300 real nodes, `945eea52` had 22,100 and 0.3.0 had 24,100.
 What is left, in datagrams sent: 1,400 pieces beyond the least, 420 direct datagrams and probes, and 200 copies of manifests. Pieces took 1,016 sends in the first run, against 584 among 50 nodes in
 the earlier build. We have not found out why.
 
+[A later look](last-third.md) sorts the surplus by its causes.
+
 ## What we did not take
 
 **Fewer copies of feedback.** The last row above saves 136 datagrams and costs 17 ms, so those copies do buy time. A period of 25 ms for 17 saved 129 datagrams of 21,963 at the same p99 (eight seeds).
