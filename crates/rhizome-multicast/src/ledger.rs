@@ -171,6 +171,16 @@ mod tests {
     }
 
     #[test]
+    fn an_untried_neighbour_costs_less_than_any_that_has_a_strike() {
+        let mut node = Node::new();
+        (1..NEIGHBOURS)
+            .for_each(|slot| _ = node.around.scores.observe(at(0), peer(slot), Withheld));
+        node.wait(200, 0);
+        let penalty = |slot| node.around.scores.penalty(peer(slot));
+        assert!((1..NEIGHBOURS).all(|slot| penalty(0) < penalty(slot)));
+    }
+
+    #[test]
     fn lateness_convicts_only_a_neighbour_that_is_later_than_its_fellows() {
         let suspects =
             |late_neighbours| {

@@ -235,8 +235,10 @@ impl Scores {
             debts.push((ledger.has_served(), ledger.debt_ms(), neighbour.id));
         }
         debts.sort_by(|a, b| a.0.cmp(&b.0).then(b.1.total_cmp(&a.1)));
-        let is_attacked = debts.iter().any(|&(_, debt_ms, _)| debt_ms >= SUSPECT_MS);
+        let debtors = debts.iter().filter(|&&(_, debt_ms, _)| debt_ms >= SUSPECT_MS).count();
         let mut room = debts.len() / 2;
+        // An untried neighbour is a better choice than a debtor for whom there is no room.
+        let is_attacked = (1..=room).contains(&debtors);
         for (has_served, debt_ms, peer) in debts {
             let score = self.by_peer.entry(peer).or_default();
             score.handicap_ms = if debt_ms >= SUSPECT_MS && room > 0 {

@@ -22,7 +22,7 @@ use rhizome_overlay::MAX_NEIGHBOURS;
 use rhizome_trace::Stage;
 use rhizome_wire::wire::{RankReport, STRIPES};
 
-use super::view::{TAIL, View};
+use super::view::{DEADLINE, TAIL, View};
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::score::Observation;
@@ -300,7 +300,7 @@ impl Seeding {
     /// What became of a first hop's copies, once each has had its time. It is returned only once.
     ///
     /// A copy is late if it was not passed on, and no other neighbour had it within the first hop's limit. A first
-    /// hop withholds if most of its copies are late, and it passes on none. If no other does either, the
+    /// hop withholds if most of its copies are late, and it passes on hardly any. If none relays, the
     /// verdict waits for the deadline.
     pub fn poll_conduct<B: Backend>(&mut self, view: &View<'_, B>) -> Vec<(PeerId, Observation)> {
         let mut conduct = Vec::new();
@@ -312,7 +312,8 @@ impl Seeding {
             return conduct;
         }
         for (slot, hop) in view.peer_links() {
-            let limit = ms(self.limit_ms[slot]);
+            // The usual wait grows without end if the only first hop that relays has passed on just a few.
+            let limit = ms(self.limit_ms[slot]).min(DEADLINE / 2 + view.slowdown());
             let copies = Vec::from_iter(self.first_copies_to(view, slot).copied());
             if self.judged.contains(slot) || copies.iter().any(|copy| view.now < copy.at + limit) {
                 continue;
@@ -327,7 +328,9 @@ impl Seeding {
                 |index| if index < late { Observation::Late } else { Observation::Served };
             conduct.extend((0..copies.len()).map(|index| (hop.id, verdict(index))));
             let is_up = !hop.has_outages(view.now) && !hop.is_silent(view.now);
-            if late > (copies.len() / 2).max(1) && self.passed_on_share(view, slot) == 0.0 && is_up
+            if late > (copies.len() / 2).max(1)
+                && self.passed_on_share(view, slot) * (LAST_PART as f32) < 1.0
+                && is_up
             {
                 conduct.push((hop.id, Observation::Withheld));
             }
