@@ -48,3 +48,8 @@ The new build was `efc5e6b6` with the one line of `945eea52`. In its broken run,
 - The median relay sends 700 to 1,200 datagrams more than 30 % loss and what it receives would explain. **None is lost:** over all machines, 0.6999 of those sent were received, in three runs.
   We had compared two medians. In the run with 13,251 the excess is 830. Of those, 460 make up for the six hostile nodes, which took in 20,000 each on average and sent 4,200.
   The median relay sends 230 more than the mean one, since those at the map's edge send little. And the mean one receives 95 more than the median, which takes 140.
+
+## The same question, with less surplus and a ledger
+
+Relays now send less surplus, and leave a parent after one strike. Real starved relays stall in ways that simulated ones do not, so a ledger may convict the honest there,
+and only a tunnel shows what fewer datagrams gain. Is the p99 of 298 real nodes now 0.7 of `9de79311`'s, or at least no worse than it was? The machines and the method are as above.
