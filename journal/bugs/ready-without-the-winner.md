@@ -14,4 +14,4 @@ The inquiry does not wait until a dead member's last vote has lapsed, or each ca
 
 **Cost.** One survey of the witnesses for each block that a node refuses before it has come, if those that hold it keep the polls from agreeing. A host that cancels a loser now gets the winner unasked.
 
-**Limit.** The members are asked once. If a block is confirmed only after over half have named none, the node waits for it from when its header comes, and only if that is the first rival's.
+**Limit.** The members are asked again only if the node falls out of date, or hears of the height's first rival. So a node that stays in touch does not wait for a rival that it knew of already, if none of the members asked had stored that by then. This has not been played.

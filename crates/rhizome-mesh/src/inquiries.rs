@@ -70,9 +70,15 @@ pub(crate) struct Inquiries {
     by_height: BTreeMap<Height, Inquiry>,
     /// There is one at a time, since members ration their answers.
     round: Option<Round>,
+    was_up_to_date: bool,
 }
 
 impl Inquiries {
+    /// Whether the node has just ceased to be up to date. Blocks may then be confirmed whose headers it never hears.
+    pub fn poll_lapse(&mut self, now: Time, polls: &Polls) -> bool {
+        std::mem::replace(&mut self.was_up_to_date, !polls.is_stale(now)) && !self.was_up_to_date
+    }
+
     /// Follows the searches, and begins a survey for some of the `stuck` heights if the polls await them.
     pub fn handle_upkeep(
         &mut self,

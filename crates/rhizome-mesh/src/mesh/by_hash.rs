@@ -123,6 +123,10 @@ impl<B: Backend> Mesh<B> {
     }
 
     pub(super) fn review_inquiries(&mut self, now: Time) {
+        if self.inquiries.poll_lapse(now, &self.polls) {
+            self.table.revoke_excuses();
+            self.gate.revoke_excuses();
+        }
         let stuck = self.fetcher.stuck(
             now,
             (&self.table, &self.multicast.transfers),

@@ -109,3 +109,29 @@ fn a_node_that_refuses_both_is_ready_with_neither() {
         assert_eq!(net.undelivered(VICTIM, [1]), 1);
     }
 }
+
+#[test]
+fn a_node_that_had_stopped_waiting_asks_again_after_a_cut() {
+    for refuse in [cancel, ignore] {
+        let mut net = Net::new(8, roster(members(8, 2), Schedule::Any));
+        net.start_all();
+        let [winner, loser] = [0, 1].map(|node| net.dud(node, 1, node as u64).name());
+        refuse(&mut net, loser);
+        net.nodes[VICTIM].filter = Some(Box::new(|frame| !matches!(frame, Frame::Header { .. })));
+        // The victim's majority includes the loser's producer, which reaches nobody else.
+        [0, 5, 6].into_iter().for_each(|node| net.nodes[node].side = 1 + node as u8);
+        net.nodes[1].cut_from = vec![2, 3, 4];
+        for producer in 0..2 {
+            assert_eq!(net.publish(producer, 1, bytes(1, 1000, producer as u64)), Ok(()));
+        }
+        net.run(15_000);
+        assert!(net.is_ready(VICTIM));
+
+        net.nodes.iter_mut().for_each(|node| node.side = 0);
+        [1, VICTIM].into_iter().for_each(|node| net.nodes[node].side = 1);
+        net.run(20_000);
+        assert!(net.confirm(0, 1).is_safe());
+        net.run(6000);
+        assert_ready_only_with(&mut net, winner);
+    }
+}
