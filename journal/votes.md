@@ -1,10 +1,10 @@
 # Votes as repeated datagrams, and validators that change
 
-**A vote is one datagram on a direct link, sent as often as that link's loss calls for. It lives in a crate beside the mesh, which gained no rule.
+**A vote goes straight to each member from the node's own port, in as many datagrams as the loss calls for, and is repaired until it is confirmed.
 A node outside the validator set is a follower, whose pins now change while it runs.** This supersedes the restarts of [pins](pins.md), and the
 votes by TCP of [embedding](embedding.md).
 
-## Votes
+## Votes on a second port
 
 At 30 % loss the simplex example finalised 9 to 15 blocks of 8 MiB in 70 s, and only 28 to 39 of 1 KiB. So the blocks were not the limit. Over TCP a lost vote
 waits for a timeout and holds up those behind it, and the connections themselves can take most of a minute to come up.
@@ -23,6 +23,35 @@ Seven validators on one machine, at 30 % loss and 150 ms round trips, then final
 three runs, with a wait of 12 s in each and a start of 21 to 42 s. [The example's page](../integrations/simplex/README.md#against-the-engines-own-network) has the chain's figures.
 
 The price is a second UDP port, a link for each peer, and traffic that the mesh's pacer does not see.
+
+## Votes on the node's port
+
+A trial with a real engine showed what that price was. A commit with three votes did not fit in 1,174 bytes, so a restarted validator never caught up. A chain over HTTP
+had no votes at all, and a hidden validator could not use them. [The manual](../docs/votes.md) has the design and its figures. Every option but the chosen ones was argued, and not built.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| The carrier | The direct datagrams of polls, so keys, lines and names are shared. It costs 89 bytes a datagram, and forward secrecy. | A link for each member: 2,000 keepalives a second among 200, and none for a hidden member. |
+| At most once | A ticket from the receiver, which costs the first vote a round trip. | The time of day, as for polls: a restarted receiver takes replays unless clocks agree. A record on disk: a sync before each delivery, and a transport has no disk. |
+| A receiver has restarted | Its welcome gives its age, and what was first sent since then goes again. | Sending all again delivers some twice. Sending none loses the answer to a restarted validator's first question. |
+| Loss | Parts for 99.7 %, then repair by receipts. | Copies alone lose one vote in a thousand, and cannot see a dead way. Four copies at 30 % leave 0.8 % late, too near the 1 % allowed. |
+| The code | `reed-solomon-simd`, which the codec already uses. | The blocks' own code pays for commitments, which a sealed datagram does not need. |
+| Finding sentries | Welcomes name their senders' neighbours. | In the roster: one more thing to keep true. Announced by the hidden member: a node that sends no vote would pay. |
+| The committee | 512. All-to-all votes then take a quarter of a simulated core, and unfinished votes at most 66 MiB. | More would need aggregation, which is the engine's business. |
+
+A simulated run of 200 nodes without votes had the same hash before and after. With votes the blocks' p99 rose by 3.2 % and 1.7 % on two seeds, about the votes' 2.7 % of the uplink.
+Among 12 real nodes four alternated pairs gave +20 %, -9 %, +5 % and +3 % on a machine with a load of 80 to 160, which settles nothing. Thirty real nodes with 8 MiB were too many for 8 cores, with votes or without.
+
+What went wrong on the way:
+
+- A bound on each vote's parts keeps a lying receiver from drawing more. A new ticket reset the count, so a receiver could draw without end. The fuzz target's corpus has that input.
+- The same bound lost 2 of 6,444 votes while sentries restarted. Through a relay the loss is 51 %, and a few rounds into the silence used up all parts of a vote that had 10 s to live.
+  Spacing the last 40 parts still lost 1, because they were then slow on a way that worked, and the sender died first. They are now spaced only during silence, and a search tries four ways at once. Six seeds then lost none.
+- A sentry that passed on hellos and dropped parts would have won every search. A way that has just failed now waits 0.7 s behind the others.
+- A vote sent within a round trip after its addressee's restart can be lost, 3 of 37,276 in a checker's run. The sender cannot tell it from one that the old process took.
+
+`rhizome-messages` stays, for peers outside a roster: the simplex example's followers ask for certificates by it, at a quota of 2,000 a second. It shares the rule for
+copies (`datagrams_for`), but not the sessions, because its links have their own. It can go once a follower may exchange messages with its pins.
 
 ## Validators that change
 
