@@ -37,7 +37,7 @@ had no votes at all, and a hidden validator could not use them. [The manual](../
 | Loss | Parts for 99.7 %, then repair by receipts. | Copies alone lose one vote in a thousand, and cannot see a dead way. Four copies at 30 % leave 0.8 % late, too near the 1 % allowed. |
 | The code | `reed-solomon-simd`, which the codec already uses. | The blocks' own code pays for commitments, which a sealed datagram does not need. |
 | Finding sentries | Welcomes name their senders' neighbours. | In the roster: one more thing to keep true. Announced by the hidden member: a node that sends no vote would pay. |
-| The committee | 512. All-to-all votes then take a quarter of a simulated core, and unfinished votes at most 66 MiB. | More would need aggregation, which is the engine's business. |
+| The committee | 512. All-to-all votes then take about a fifth of a simulated core, and unfinished votes at most 66 MiB. | More would need aggregation, which is the engine's business. |
 
 A simulated run of 200 nodes without votes had the same hash before and after. With votes the blocks' p99 rose by 3.2 % and 1.7 % on two seeds, about the votes' 2.7 % of the uplink.
 Among 12 real nodes four alternated pairs gave +20 %, -9 %, +5 % and +3 % on a machine with a load of 80 to 160, which settles nothing. Thirty real nodes with 8 MiB were too many for 8 cores, with votes or without.
