@@ -1,7 +1,7 @@
 # Stake in the overlay and the trees
 
 **A link's lot is divided by stake, but for two slots that go by seat. In the trees a node avoids parents that are poorer than itself.**
-With Solana's stakes and the cheapest half of the seats withholding, two thirds of the stake has a block in under 300 ms, where it took 730.
+With Solana's stakes and the cheapest half of the seats withholding, two thirds of the stake has a block in 190 to 320 ms, where it took 730. The aim is 300.
 
 All figures are simulated, in milliseconds, from one run each. Unless stated they are the p99 of `two_thirds_of_stake_ms` in
 `scenarios/profiles/cheap-half.toml` at 100 nodes, which in a short run is the slowest block.
@@ -13,7 +13,7 @@ All figures are simulated, in milliseconds, from one run each. Unless stated the
 | Trees at the true rate | 10 | 480 | |
 | A handicap for poorer parents | 10 | 212 | 233 |
 
-Those runs predate the ledger for each neighbour. With it, and the last fix below, 100 blocks took 194 and 289 on seeds 4 and 5. No honest node took over 365.
+Those runs predate the ledger for each neighbour. With it, and the last fix below, 100 blocks took 194, 289 and 316 on seeds 4, 5 and 7. No honest node took over 600.
 
 ## The lab's stakes
 
@@ -68,6 +68,7 @@ A liar could always claim no load, and what that wins was bounded already. "As b
 ## Left open
 
 - The first block of a producer with little stake is the weakest, since its links are with its like. One took 304, among 60 nodes.
+- On seed 7 such a producer, in Tokyo, held two blocks back for about 150 ms, because [its window](producer-window.md) counts neighbours and not their stake.
 - Withholders keep their links. A poor honest member can so depend on one or two neighbours, and on slow lines those still shun it for taking most of a block.
 - An attacker with many times the honest seats gets the two slots by seat and the two for the needy. Only pins then help an honest member that is as poor.
 - Splitting a large stake does gain links, since a member has twelve whatever its stake.
