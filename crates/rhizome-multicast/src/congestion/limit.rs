@@ -436,6 +436,10 @@ impl Limit {
         let had_rival = self.has_rival();
         if !self.is_swamped(now) && self.shows_rival(&strain, &evidence) {
             self.record_rival(now);
+        } else if !had_rival && self.is_shut_out(&strain, &evidence) {
+            // The line may have failed instead, so the rival is presumed for only about one block's time.
+            self.rival =
+                self.queued_since.map(|since| since + 4 * HOLD).filter(|&until| now < until);
         }
         let is_random = is_filled
             && is_dropping
@@ -621,6 +625,15 @@ impl Limit {
             && at_bottleneck > ALIKE
             && latest.survival > self.policy.least_survival
             && latest.survival < same.min(at_bottleneck - SIGNIFICANCE * error)
+    }
+
+    /// Whether a long queue has dropped nearly all of a fast uplink's runs, as it does while a flow starts up.
+    fn is_shut_out(&self, latest: &Strain, evidence: &Evidence) -> bool {
+        self.policy.is_paced
+            && !latest.is_train
+            && latest.load > 2.0 * FIRST_GUESS
+            && latest.survival < 2.0 * DROPS
+            && evidence.queue_exceeds(LONG_QUEUE)
     }
 
     /// Whether a queue has dropped much, then passed most, and now passes under a third of that. A line that
@@ -977,6 +990,18 @@ mod tests {
         let (most, little) = (filled(400.0, 0.8, 25.0), filled(400.0, 0.1, 25.0));
         assert_eq!(uplink_after(400.0, &[most, little, little, little, little]), 40.0);
         assert_eq!(uplink_after(400.0, &[little, little, most, little, little, little]), 400.0);
+    }
+
+    #[test]
+    fn a_fast_uplink_that_is_shut_out_keeps_its_rate_for_a_second() {
+        let mut limit = Limit::new(at(0), uplink::POLICY, 1000.0 * MBIT, 1000.0 * MBIT);
+        limit.update(at(0), &filled(1000.0, 1.0, 0.0));
+        for ms in (0..1500).step_by(50) {
+            limit.expire(at(ms), 0.0);
+            limit.update(at(ms), &filled(1000.0, 0.01, 25.0));
+            assert!(ms > 1000 || (limit.is_contested() && limit.rate() == 1000.0 * MBIT), "{ms}");
+        }
+        assert_eq!(limit.rate(), FIRST_GUESS);
     }
 
     #[test]
