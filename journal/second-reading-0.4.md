@@ -97,3 +97,33 @@ The same folder has the reader's other attempts. Three liars of eight hid no con
 [A cut around the seats](bugs/cut-around-the-seats.md) did give a false "ready", and is fixed.
 
 The excuse in `long_attacks.rs` was then removed. The two runs that have [too many peers](bugs/k09-more-than-twelve-peers.md) became expected failures, which no second reader has seen.
+
+## Fast chains, stake, votes and the ledger
+
+A model that wrote none of these changes read every change to a test, checker rule or scenario since `2d855ab8`. It ran nothing.
+**No fault test had its limit, seed or load eased,** and no rule of the lab's checker lost a line.
+
+| Test | Change | Verdict | Reason |
+|---|---|---|---|
+| `nor_do_those_that_fetch_it_during_the_handover_*`, new | After a failure, an heir may vouch if it holds the confirmed block. | The test was wrong; as strict | The rule only forbids vouching for a height whose block is lacking. A new test without the race has the old assertion, and "ready only with the block" is untouched. |
+| `a_node_that_has_cancelled_one_producers_block_*`, `nor_does_one_that_has_cancelled_*` | The old scene expects 200. A second one cancels both blocks, and expects the old answer. | The tests were wrong; stricter | The second asserted [a false "ready"](bugs/ready-without-the-winner.md). |
+| `nor_do_those_that_had_cancelled_either_block`, `a_name_whose_block_is_out_of_reach_*` | The heirs cancel the winner too. | As strict | They need heirs that have only a name. The old scene has its own test, though not with a restart. |
+| `examples/chain.py`, new | After two failures in four, it waits for each node's roster, and not for the decision. | The example was wrong; as strict | It read a roster before its own validator had put it. Loss and patience are the same, and the end still checks every roster and chain. |
+| The audit's `once` and `no_silent_gap` | After a failure, a restored backup's forgotten events come from the record of the disk that was copied. | The checks were wrong; as strict | A log may forget. Both logs must share 1,023 cursors in a row, the count must still run from 1, and a forgotten block that comes again is caught. |
+| `nor_does_a_framer` | This expected failure plays up to 16 seeds. | As strict on its old seed | On the other 15 it passes over any other breach. |
+| `new_witnesses_that_had_fetched_*`, `one_silent_witness_of_six_*`, `witnesses_that_lose_their_disks_in_turn_*` | No longer expected to fail. | Stricter | Their bodies are the same. |
+| `nor_does_the_showcase` | Deleted. | Stricter | Its file is back among those that must break nothing. |
+| `the_block_after_fast_lines_have_fallen_to_the_slowest_*` | No longer expected to fail. | Stricter | The bug showed on about one seed in 25, so a pass alone proves no cure. |
+| `lateness_costs_traffic_*`, `a_penalty_grows_*`, `peers_that_offend_together_*` | Renamed, deleted, and moved to another offence. | By design | Withholding no longer ends a link. Six tests hold [the ledger's](ledger.md) rules. |
+| `quick_blocks_neither_replace_*` | Deleted. | **Weaker** | Quick blocks still must not forgive a withholder sooner, and no unit test says so. |
+| `a_suspect_keeps_the_one_stripe_*` | Now `a_suspect_is_no_first_hop`. | By design, and **weaker** | No test shows that a cleared suspect gets stripes again. |
+| `first_hops_that_are_slow_together_*` | One that lags its fellows has served. Verdicts are read at 3 s, for 1.25 s. | By design, and **weaker** on time | `roots_that_claim_*` still bounds the time on a whole mesh. |
+| The fixture of `transfer/tests.rs` | Its links lose 30 %. | As strict | Timeouts now follow the loss. The old times stand there, and a new test has them at 1 and 10 %. |
+| Unit tests of the tick and of stalls | New thresholds. | By design | The same cases are tested. |
+| `a_member_that_always_says_that_it_lacks_*`, new | It runs 30 s, for 9. | As strict | The bound on parts is the same. |
+| `pages_list_all_proven_heights_*`, `opens_whole`, the codec's bad points, forged and fuzzed adverts | More cases, and both forests. | Stricter | |
+| `request_as_stranger` | It reads no body of an event stream. | As strict | The status is still checked, and `events` checks each event. |
+| The hash of the frames, `signer: None`, names, sizes of forests, renamed constants | | Mechanical | Version 11 of the protocol is unreleased. |
+
+**What the new checks let through.** No test holds a file of `scenarios/profiles/` to its `p99_ms`: they drop that line, or judge another limit.
+Without an aim, `votes` counts missing votes and does not break on them, though its three tests ask for none missing. A sender's first vote is outside the aim.
