@@ -18,3 +18,6 @@ chain, so they fall behind it: their slowest delivery takes 15 to 23 s, where it
 **Still open.** With only one neighbour on a good line, all nodes are still late. `on-time` breaks on about one seed in fifty: on seed 16 of 46 with the epochs, at 3,025 ms, and once the draws had shifted on seed 26 of 48, at 1,603. We did not trace it.
 0.3.0 held on all 46, so it is either a rare draw or a new fault. An expected failure plays further seeds until one breaks. `lean` breaks at the good nodes on 10 of the 12 fresh seeds, and did on 7. On the first seed they receive 1.67 times the block, and did 1.48. `stable` breaks as before, since nobody is told to wait.
 Give the producer neighbours on good lines. `good_nodes_among_a_majority_of_slow_relays_are_lean` is expected to fail.
+
+Since [shares](../shares.md), a relay with under 67 Mbit/s of downlink offers a quarter of its rate, and is dealt fewer stripes. Simulated, `lean` then holds on 8 seeds of 10, at 1.32 to 1.39.
+On one of the others, at 1.63, the producer penalises its good neighbours for taking too much, and releases all parity. So the test of `lean` is still expected to fail.

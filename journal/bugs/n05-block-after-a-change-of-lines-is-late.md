@@ -21,4 +21,5 @@ times too fast. After a slow time, paths stay marked as narrow. The audit's case
 [the checker](k13-checker-passes-breaches.md) still gives 6 s of grace after a heal. Not judging the downlink while senders are congested gained only 30 ms.
 
 Since the epochs, the fall to 200 Mbit/s is on time on seeds 22 to 120, at up to 1,489 ms in those that were read. Nothing was fixed, so that is chance. The second test has lost its expected failure, and plays 19 of those seeds.
-At `54551e2d` seed 13 takes 1,539 ms, so the first test is expected to fail.
+At `54551e2d` seed 13 took 1,539 ms, because receivers cut their downlinks to 105 Mbit/s for what the senders' uplinks had dropped. Drops with no queue, under a load that does not fill the limit,
+now leave a downlink its best throughput of the last 3 s, up to 200 Mbit/s. Seeds 1 to 17 take 1,035 to 1,426 ms, and the first test has lost its expected failure too.

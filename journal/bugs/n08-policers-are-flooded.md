@@ -24,3 +24,6 @@ the true rates. A trial took the drops from 29 to 13 %, which still breaks the p
 A second trial took the worst policer with a large bucket from 22 to 41 % down to 5 to 11 %, on five simulated seeds. It needed all of four rules: a light load with drops cuts to what
 got through; one or two samples cut a limit over 400 Mbit/s; no undo above 200; and steps of at most 6 % behind a policer. But a burst of loss looks the same. At 1,000 Mbit/s with
 partial bursts the median delivery went from 562 to between 795 and 918 ms, and the worst p99 from 1,206 to 1,465. `on-time` ranks higher, so it was not taken.
+
+Since [shares](../shares.md), a light load with drops cuts to the best throughput of the last 3 s, and an undo needs a cut that reached it. The worst policer with a large bucket drops 14 to 15 %,
+on two simulated seeds. That still breaks `polite`: the bucket passes each step upwards for a while.

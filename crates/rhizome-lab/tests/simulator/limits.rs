@@ -45,6 +45,14 @@ fn a_bbr_flow_on_the_producers_line_makes_no_block_late() {
     assert_never_broken("on-time", on_seeds_up_to(6, beside));
 }
 
+/// See `journal/bugs/bbr-flow-starves-a-producer.md`.
+#[test]
+#[should_panic(expected = "broke on-time")]
+fn a_bbr_flow_on_a_shared_path_makes_no_block_late() {
+    let ocean = scenario(include_str!("../../../../scenarios/internet/ocean-500-bbr.toml"));
+    assert_never_broken("on-time", [Scenario { blocks: 4, ..ocean }]);
+}
+
 /// Half of this line is outside the envelope, and needs about a second for a block.
 #[test]
 fn a_producer_holds_a_share_of_a_slower_line_beside_bbr_too() {
