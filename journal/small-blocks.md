@@ -75,8 +75,6 @@ Parity is unchanged: one generation of it would add 0.15 to a block of 256 KiB, 
 
 - With nobody hostile the slowest deliveries spend about 165 on the wire, in five hops. Shorter routes by a lower price gained nothing.
 - A sole producer of 256 KiB every 14 ms fills half of its line. Among 16 nodes it is a little quicker than before, 424 against 443, but they receive 1.60 against 1.50.
-- **A remote node that has missed blocks can stay behind for as long as the load lasts.** Of two nodes among 30 that were paused for 2 s, one was back under 300 within 2 s. The other, 100 ms from every
-  neighbour, took 1.1 to 1.9 s for most blocks of the remaining 5 s, and received 2.7 times their bytes. Its grants queue pieces at its senders, its requests time out and move, and both senders deliver.
-  Counting that surplus towards a full downlink, which stops timeouts, left it at 1.2 to 1.4 s, so we dropped the change. Untried: a backlog excuses only a sender that has served *this* block, which in a small one is hardly any.
+- Rules for a block's *tail* apply to all of a small one. One of them [kept a remote node behind](bugs/remote-node-stays-behind.md), and others may cost bytes.
 - Two checks on adverts count on 32 stripes, and never act in a small forest: the raising of all a neighbour's offers (T10), and the doubt about one that subscribes to most (T12).
   With 9 of 30 nodes turning into sinkholes, 250 blocks took 346, and 433 at worst.

@@ -10,6 +10,18 @@ fn many_proposers(nodes: usize, blocks: usize) -> Scenario {
     Scenario { nodes, blocks, warmup_s: 8.0, p99_ms: None, ..profile }
 }
 
+/// See `journal/bugs/remote-node-stays-behind.md`.
+#[test]
+#[ignore = "takes a minute of CPU time; .ci/run includes it"]
+fn a_remote_node_that_was_paused_gets_back_in_step_while_the_load_lasts() {
+    let pause = "fault = [{ at_s = 1, for_s = 2, do = 'pause', nodes = 'node:25 node:26' }]";
+    let faults = scenario(pause).faults;
+    let paused = Scenario { faults, warmup_s: 6.0, ..many_proposers(30, 450) };
+    let report = assert_held(&paused, &play(&paused, Arithmetic::Hollow, 1), &["catch-up"]);
+    let mut last_second = report.latency_ms.by_block.range(401..);
+    assert!(last_second.all(|(_, ms)| ms.max < 900.0), "{report}");
+}
+
 /// See `journal/bugs/late-blocks-evict-each-other.md`.
 #[test]
 #[ignore = "takes a minute of CPU time; .ci/run includes it"]

@@ -229,7 +229,10 @@ impl Upload {
         slot: Slot,
         neighbour: &Neighbour,
     ) {
-        if view.peers.lacking(slot) > TAIL || !view.is_before_deadline() {
+        // All of a small block is its tail. Over a full line, sending that twice would make the next as late.
+        let is_crowded = view.block.root().1 == Size::Small
+            && neighbour.link.grant.is_some_and(|grant| grant.is_narrow);
+        if is_crowded || view.peers.lacking(slot) > TAIL || !view.is_before_deadline() {
             return;
         }
         let allowed = view.time_for_a_try(neighbour.one_way());
