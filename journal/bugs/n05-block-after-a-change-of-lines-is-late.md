@@ -23,3 +23,4 @@ times too fast. After a slow time, paths stay marked as narrow. The audit's case
 Since the epochs, the fall to 200 Mbit/s is on time on seeds 22 to 120, at up to 1,489 ms in those that were read. Nothing was fixed, so that is chance. The second test has lost its expected failure, and plays 19 of those seeds.
 At `54551e2d` seed 13 took 1,539 ms, because receivers cut their downlinks to 105 Mbit/s for what the senders' uplinks had dropped. Drops with no queue, under a load that does not fill the limit,
 now leave a downlink its best throughput of the last 3 s, up to 200 Mbit/s. Seeds 1 to 17 take 1,035 to 1,426 ms, and the first test has lost its expected failure too.
+That rule was not measured apart from the others of [shares](../shares.md), and the slack is only 74 ms. On six builds with it, seed 13 took 1,397 to 1,441 ms.
