@@ -144,3 +144,30 @@ fn a_producer_behind_two_sentries_is_lean() {
     );
     assert_held(&scenario, &play(&scenario, Arithmetic::Hollow, 2), &["on-time", "lean"]);
 }
+
+/// Open: see `journal/bugs/restarted-sentry-is-noticed-late.md`.
+#[test]
+#[should_panic(expected = "broke on-time")]
+fn a_hidden_member_is_on_time_when_both_its_sentries_restart() {
+    let restarts = scenario(
+        r#"nodes = 8
+        blocks = 2
+        [[group]]
+        name = "validator"
+        among = "node:7"
+        standing = "hidden"
+        pins = 2
+        pins_among = "node:1 node:2"
+        [[fault]]
+        at_s = 1.9
+        for_s = 0.05
+        do = "kill"
+        nodes = "node:1"
+        [[fault]]
+        at_s = 2.1
+        for_s = 0.05
+        do = "kill"
+        nodes = "node:2""#,
+    );
+    crate::assert_never_broken("on-time", on_seeds_up_to(8, restarts));
+}

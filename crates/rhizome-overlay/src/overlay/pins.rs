@@ -20,6 +20,10 @@ use crate::roster::{Member, MemberAddress, Roster, Standing};
 
 /// How often a pin that has no link is probed.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// The first probes after a link has ended come this often. Loss can take several in a row, and a hidden member may
+/// have no other link.
+const QUICK_INTERVAL: Duration = Duration::from_millis(50);
+const QUICK_PROBES: u32 = 10;
 
 /// A peer to keep a link with. It need not be in the roster, and should pin this node in turn.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +70,8 @@ struct Pinned {
     is_banned: bool,
     /// `Time::MAX` while the link is up.
     next_probe: Time,
+    /// How many more probes follow one another quickly.
+    quick_probes: u32,
     sessions: Budget,
 }
 
@@ -89,6 +95,7 @@ impl Pins {
                 addresses: (!pin.address.is_none()).then(|| pin.address.literal()),
                 is_banned: false,
                 next_probe: Time::ZERO,
+                quick_probes: 0,
                 sessions: session_budget(),
             });
         }
@@ -143,9 +150,10 @@ impl Pins {
 
     /// Whether the peer's rate limit allows it another session. If so, it is no longer probed.
     pub fn take_session(&mut self, now: Time, peer: PeerId) -> bool {
-        let allowed = self.get_mut(peer).is_some_and(|pinned| pinned.sessions.take(now));
+        let Some(pinned) = self.get_mut(peer) else { return false };
+        let allowed = pinned.sessions.take(now);
         if allowed {
-            self.probe_from(peer, Time::MAX);
+            (pinned.next_probe, pinned.quick_probes) = (Time::MAX, QUICK_PROBES);
         }
         allowed
     }
@@ -159,13 +167,14 @@ impl Pins {
 
     /// The peers to probe now. One that answers is dialled.
     pub fn poll_probes(&mut self, now: Time) -> Vec<PeerId> {
-        let due: Vec<_> = self
-            .unbanned()
-            .filter(|pinned| now >= pinned.next_probe)
-            .map(|pinned| pinned.peer)
-            .collect();
-        due.iter().for_each(|&peer| self.probe_from(peer, now + PROBE_INTERVAL));
-        due
+        let due = self.0.iter_mut().filter(|pinned| !pinned.is_banned && now >= pinned.next_probe);
+        let probe = |pinned: &mut Pinned| {
+            let interval = if pinned.quick_probes > 0 { QUICK_INTERVAL } else { PROBE_INTERVAL };
+            pinned.next_probe = now + interval;
+            pinned.quick_probes = pinned.quick_probes.saturating_sub(1);
+            pinned.peer
+        };
+        due.map(probe).collect()
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -178,5 +187,27 @@ impl Pins {
 
     fn get_mut(&mut self, peer: PeerId) -> Option<&mut Pinned> {
         self.0.iter_mut().find(|pinned| pinned.peer == peer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use super::*;
+    use crate::roster::Schedule;
+
+    #[test]
+    fn a_pin_whose_link_has_just_ended_is_probed_quickly_and_then_slowly() {
+        let (sentry, address) =
+            (Identity::from_secret([1; 32]), SocketAddr::from(([127, 0, 0, 1], 7000)));
+        let members = vec![Member::producer(&sentry, address, 1500).unwrap()];
+        let roster = Roster::new("pins", 1500, 1 << 20, Schedule::Any, members).unwrap();
+        let (mut pins, at) = (Pins::default(), |ms| Time::ZERO + Duration::from_millis(ms));
+        pins.replace(&roster, &[Pin::of(&sentry, address)]);
+        assert!(pins.take_session(at(0), PeerId(0)));
+        pins.probe_from(PeerId(0), at(1000));
+        let probed = Vec::from_iter((0..3000).filter(|&ms| !pins.poll_probes(at(ms)).is_empty()));
+        assert_eq!(probed, Vec::from_iter((1000..=1500).step_by(50).chain([2000, 2500])));
     }
 }
