@@ -15,7 +15,7 @@ the claim. In draw 400397 the claim was true: a node that had restarted 0.4 s be
 The run of `whoever_takes_far_more_than_its_share_is_shed` and `a_polluter_that_moves_on_is_no_thirteenth_peer` once showed it too. It has ceased to by chance, and
 both tests now pass with no excuse. `no_hostile_neighbour_is_a_thirteenth_peer`, beside the first test, plays seeds until one shows it with a hostile peer.
 With its four polluters among 18 nodes, 3 of 21 seeds do. In `hostile-around-victim.toml`, of which an earlier test played one seed, 1 of 16 does.
-`nor_does_a_framer` is expected to fail, on the first of 16 seeds that shows it. Any other breach on its first seed still fails it.
+`nor_does_a_framer` is expected to fail, on the first of 16 seeds that shows it. Any other breach still fails it.
 The fixes have `a_newcomer_gets_the_place_*` and `a_new_neighbour_is_no_thirteenth_*` in `fuzz/seats.rs`, and `showcase.toml` holds again.
 
 **Cost.** A node whose new neighbours have all served twelve waits a second longer for its first old block.

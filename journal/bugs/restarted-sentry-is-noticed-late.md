@@ -1,6 +1,6 @@
 # A hidden member notices late that its sentry has restarted
 
-**Status:** open, in part fixed. **Found by:** a test of votes while nodes restart.
+**Status:** partly fixed. **Found by:** a test of votes while nodes restart.
 
 **How it shows.** Both sentries of a hidden relay are killed within 1.5 s of each other, and each is back at once. The relay's block takes 1.5 to 2.0 s, with votes or without (simulated, 30 % loss).
 

@@ -68,7 +68,7 @@ fn nor_does_a_framer() {
         let breaches = breaches_by(FRAMER, seed).into_iter();
         let (peers, others): (Vec<_>, Vec<_>) =
             breaches.partition(|breach| breach.starts_with("neighbours:"));
-        assert!(seed > first || others.is_empty(), "{others:#?}");
+        assert!(others.is_empty(), "{others:#?}");
         assert!(peers.is_empty(), "the limit on peers is broken: {peers:#?}");
     }
 }

@@ -157,7 +157,10 @@ impl Outbound {
             return None;
         }
         let (is_coded, mut needed) = (lane == Lane::Coded, 0);
-        let votes = self.pending.iter().zip(0..);
+        // The member takes a vote that is far behind the newest for a replay, and would confirm it unread.
+        let oldest = self.pending.front()?.number;
+        let is_near = |vote: &&Pending| vote.number.wrapping_sub(oldest) < MAX_PENDING as u32;
+        let votes = self.pending.iter().take_while(is_near).zip(0..);
         let of_lane = votes.filter(|(vote, _)| vote.shards.shape.is_coded() == is_coded);
         let in_window = of_lane.take_while(|(vote, _)| {
             needed += vote.shards.shape.needed();
@@ -256,5 +259,27 @@ impl Outbound {
             }
         }
         confirmed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::shards::Shape;
+    use super::*;
+
+    #[test]
+    fn votes_wait_before_they_are_so_far_ahead_of_a_lost_one_that_it_looks_replayed() {
+        let (mut outbound, topic, now) = (Outbound::new(1), "test".parse().unwrap(), Time::ZERO);
+        outbound.session.ticket = 1;
+        let shards = Arc::new(Shards::new(Shape::of(&topic, b"a").unwrap(), &topic, b"a"));
+        let mut is_sent = |number| {
+            outbound.push(now, shards.clone());
+            let is_sent = outbound.poll_part(now, Lane::Small, 0.0).is_some();
+            let lacking = vec![(number, u8::from(number == 0))];
+            let label = outbound.label(now);
+            outbound.handle_receipts(label, &Receipts { tally: Default::default(), lacking });
+            is_sent
+        };
+        assert_eq!((0..3000).take_while(|&number| is_sent(number)).count(), MAX_PENDING);
     }
 }
