@@ -1,5 +1,7 @@
 # When all are slow, nobody is to blame
 
+> **Partly superseded:** the verdicts (see [the ledger](ledger.md)).
+
 **A slow first hop passes every generation on in the end, and a withholder does not. The producer could not see that, because its own second copies spoilt the evidence.** It now offers no second copy
 of what a sound first hop is spreading, and convicts only one that both loses generations and is behind its fellows. A relay that waits for a core adds less redundancy.
 That saves traffic and keeps the neighbours. **It hardly shortens a delivery on machines that are full**, where the time is the CPU's.

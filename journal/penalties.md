@@ -1,5 +1,7 @@
 # A penalty shifts load, and silence is not conduct
 
+> **Partly superseded:** the penalties and the stripe that a suspect keeps (see [the ledger](ledger.md)).
+
 A producer gives a silent first hop's generations to another within about a round trip. A neighbour that has crashed is never made a suspect, and a suspect keeps one stripe by which it
 clears itself or earns its replacement. This amends [trust](trust.md#hostile-roots) and [the reserve](reserve.md). All figures are simulated, at the target on the measured cities, in milliseconds.
 

@@ -1,5 +1,7 @@
 # One rule for a timeout
 
+> **Partly superseded:** the fixed times (see [the ledger](ledger.md)).
+
 **A request times out 60 ms after its generation is due, or 180 ms after while the sender has an excuse, not counting the delays that the node has measured.**
 That replaces five estimates, four ways to time out, and a mode for outages that hostile neighbours could switch on. It is as fast as the old rule among honest
 nodes, and faster beside hostile ones and behind a late network. **It does not bring crowded real nodes under 1.33 times the block**: what is left there is not timeouts.
