@@ -1,7 +1,7 @@
 # A ledger for each neighbour
 
 **A relay that has a generation, is idle, and does not send it is out of all trees at once. No other excuse is examined: any other failure counts only against the neighbour's fellows.**
-With timeouts that follow the loss, that took the fast leader's p99 over 24 blocks from 469 ms to 307. The first block that meets unknown withholders still takes 370 to 520.
+With timeouts that follow the loss, that took the fast leader's p99 over 24 blocks from 469 ms to 307. The first block that meets unknown withholders still takes 310 to 520.
 **It does not bring the big block to 600 ms**, and a withholder with a cover lasts for 10 to 30 blocks.
 
 This replaces the verdicts in [blame](blame.md) and [penalties](penalties.md), and amends [timeouts](timeouts.md). All figures are simulated, without payloads, in milliseconds.
@@ -88,11 +88,14 @@ No link ended. The p99 there was 1,083 before and 1,093 to 1,153 on four later b
 
 [One fault](bugs/first-hops-that-were-never-judged.md) made a ringed producer far slower than before.
 
+The short timeouts at first blinded the producer. Its neighbours fetched second copies after 45 ms, well within a first hop's limit of 90, so a withholder's generations seemed to have got on.
+That first hop kept its stripes for 2 s more, and 11 blocks took 420 ms in place of 200. We guessed at too few copies, and then at parity, before we listed the copies. The limit of a generation that has had a second copy now shrinks with the short time.
+With that and all of the day's other changes, the fast leader's first 12 blocks have a p99 of 264 and 279 on two seeds, and the first takes 310 and 405.
+
 ## Not done
 
 - **The big block.** With nobody hostile, three blocks have a p99 of 648, of which the producer's uplink takes 330. Beside withholders the first takes 640 to 730, and the slowest of the first three 720 to 780.
 - **A cover buys time.** Among 40 nodes with blocks of 1.4 MB, where the p99 is 197 without attackers, feigned outages cost about 10 blocks, hidden ranks 13 and a feigned backlog 28. Those take 300 to 490.
-- **A first hop can outlast its neighbours' verdict by 2 s.** In that scenario, on seed 1, the producer gave a withholder no strike, and moved its stripes only when nobody offered them any longer. The farthest node took 420 for 11 blocks.
-  We think that near neighbours restore its generations from parity so soon that they seem passed on in time. Accomplices that go on offering the stripe were not tried.
+- **Single later blocks are slow.** In that scenario some take 350 to 520 beside plain withholders. We suspect one that had never been asked, and did not trace them.
 - **A withholder is tested again by letting it back.** No run was long enough to show what that costs after 32 s.
 - **A withholder keeps its slot**, unless it also ignores headers or takes too much.

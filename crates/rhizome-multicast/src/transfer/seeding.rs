@@ -22,7 +22,8 @@ use rhizome_overlay::MAX_NEIGHBOURS;
 use rhizome_trace::Stage;
 use rhizome_wire::wire::{RankReport, STRIPES};
 
-use super::view::{DEADLINE, TAIL, View};
+use super::download::short;
+use super::view::{DEADLINE, SHORT, TAIL, View};
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::score::Observation;
@@ -319,7 +320,12 @@ impl Seeding {
                 continue;
             }
             self.judged.insert(slot);
+            // On a clean link timeouts bring second copies sooner, and those must not pass for the first.
+            let links = ms(usual_rtt_ms(view)) + hop.link.rtt + view.slowdown();
+            let haste = if is_plain { short(view, hop).div_duration_f32(SHORT) } else { 1.0 };
+            let repeated_limit = limit - limit.saturating_sub(links).mul_f32(1.0 - haste);
             let is_late = |copy: &&FirstCopy| {
+                let limit = if copy.is_repeated { repeated_limit } else { limit };
                 !copy.is_passed_on
                     && copy.escaped_at.or(copy.spread_at).is_none_or(|at| at > copy.at + limit)
             };

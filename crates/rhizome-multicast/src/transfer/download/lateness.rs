@@ -182,7 +182,7 @@ pub(super) fn is_cheap<B: Backend>(view: &View<'_, B>) -> bool {
 }
 
 /// Time for so many rounds of feedback that all are lost less than once in a hundred times, up to [`SHORT`].
-pub(super) fn short<B: Backend>(view: &View<'_, B>, sender: &Neighbour) -> Duration {
+pub(crate) fn short<B: Backend>(view: &View<'_, B>, sender: &Neighbour) -> Duration {
     if !view.is_live() || sender.has_outages(view.now) {
         return SHORT;
     }

@@ -30,6 +30,7 @@ use rhizome_wire::wire::{Advertised, STRIPES, piece_wire_bytes};
 use self::feedback_timers::FeedbackTimers;
 pub(super) use self::feedback_timers::Repeats;
 use self::lag::Lags;
+pub(super) use self::lateness::short;
 use self::lateness::{Delay, Lateness, MAX_QUEUEING, PATIENCE, is_cheap};
 use self::owed::{Claims, has_to_send};
 use self::request::{Kind, Pending, Request, SenderRecord};
