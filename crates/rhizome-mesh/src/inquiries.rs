@@ -10,7 +10,9 @@
 //!   host has asked for, and gets no receipt.
 //! - A rival is sought only once over half have answered, so a node that is cut off with a loser does not take it.
 //! - A pin's rival is no vote. It is sought only after the first header's block, and never takes that header's place.
-//! - A cancel or the judge refuses one block. That ends the wait at a height only if over half hold no other there.
+//! - A cancel or the judge refuses one block. That ends the wait at a height only if over half hold refused ones, so
+//!   that no other can be confirmed. If fewer do, only their votes are excused. Pins need only hold no other, and
+//!   are asked anew for each poll if a rival is known.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,7 +22,7 @@ use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::wire::{Names, NamesRequest, Post};
 
 use crate::gate::Gate;
-use crate::polls::Polls;
+use crate::polls::{Holdings, Polls};
 use crate::search::Searches;
 use crate::survey::Survey;
 use crate::table::{Entry, Table};
@@ -84,7 +86,7 @@ impl Inquiries {
         &mut self,
         now: Time,
         (stuck, table): (&[Height], &Table),
-        polls: &Polls,
+        polls: &mut Polls,
         searches: &Searches,
     ) {
         for (&height, inquiry) in &mut self.by_height {
@@ -98,9 +100,12 @@ impl Inquiries {
         if self.round.is_some() || stuck.is_empty() {
             return;
         }
-        let any_refused =
-            stuck.iter().any(|&height| !table.listed(height).is_some_and(Entry::is_lacking));
-        let mut heights = polls.awaited(now, stuck, any_refused);
+        let mut refused = stuck.to_vec();
+        refused.retain(|&height| !table.listed(height).is_some_and(Entry::is_lacking));
+        if !refused.is_empty() {
+            polls.bypass_lot(now, &refused);
+        }
+        let mut heights = polls.awaited(now, stuck, !refused.is_empty());
         let inquiry = |height: &Height| self.by_height.get(height);
         heights.retain(|height| inquiry(height).is_none_or(|inquiry| inquiry.is_due(now)));
         heights.sort_by_key(|height| inquiry(height).map_or(0, |inquiry| inquiry.failures));
@@ -168,7 +173,7 @@ impl Inquiries {
     pub fn poll_sought(
         &mut self,
         now: Time,
-        polls: &Polls,
+        polls: &mut Polls,
         table: &mut Table,
         gate: &mut Gate,
     ) -> Vec<BlockName> {
@@ -189,7 +194,12 @@ impl Inquiries {
                 return waited < GIVE_UP_AFTER;
             };
             let name = BlockName { height, hash };
-            if inquiry.aim_at(now, (name, is_outvoted), table, gate) {
+            let own = Holdings { table, gate };
+            if own.refuses(name) && !excuse_votes(name, (&round.survey, round.began), &own, polls) {
+                // Other heights go first, but the next member to list this one is asked without a backoff.
+                inquiry.failures += 1;
+                inquiry.tried.clear();
+            } else if inquiry.aim_at(now, (name, is_outvoted), table, gate) {
                 inquiry.tried.insert(hash);
                 sought.push(name);
             }
@@ -286,11 +296,41 @@ impl Inquiry {
     }
 }
 
-/// Whether the host has cancelled a block, or the judge has turned it down.
-fn is_refused(name: BlockName, table: &Table, gate: &Gate) -> bool {
-    table.is_cancelled(name)
-        || match table.listed(name.height) {
-            Some(entry) => entry.refused.contains(&name.hash),
-            None => gate.ignored_at(name.height).any(|hash| hash == name.hash),
+/// Excuses the votes of members that list a refused block's height only for such blocks. Returns whether the whole
+/// height is excused.
+fn excuse_votes(
+    refused: BlockName,
+    (survey, began): (&Survey, Time),
+    own: &Holdings<'_>,
+    polls: &mut Polls,
+) -> bool {
+    let height = refused.height;
+    if polls.is_second_hand() {
+        if !own.table.listed(height).is_some_and(Entry::is_disputed) {
+            return true;
         }
+        // A pin also lists heights at which only others have blocks, so its votes do not show when it gets one.
+        for (pin, sheet) in survey.sheets() {
+            let name = sheet.names.get(&height);
+            if name.is_none_or(|name| own.refuses(BlockName { height, hash: name.hash })) {
+                polls.excuse(pin, refused, began);
+            }
+        }
+        return false;
+    }
+    let mut holders = Vec::new();
+    for (member, sheet) in survey.sheets() {
+        let held = sheet.names.get(&height).filter(|name| name.is_held);
+        if let Some(name) = held.map(|name| BlockName { height, hash: name.hash })
+            && own.refuses(name)
+        {
+            polls.excuse(member, name, Time::MAX);
+            holders.push((member, sheet.post));
+        }
+    }
+    polls.is_most(holders.into_iter(), true)
+}
+
+fn is_refused(name: BlockName, table: &Table, gate: &Gate) -> bool {
+    Holdings { table, gate }.refuses(name)
 }

@@ -133,9 +133,9 @@ impl<B: Backend> Mesh<B> {
             &self.inventories,
             &self.gate,
         );
-        self.inquiries.handle_upkeep(now, (&stuck, &self.table), &self.polls, &self.searches);
+        self.inquiries.handle_upkeep(now, (&stuck, &self.table), &mut self.polls, &self.searches);
         let Mesh { inquiries, table, gate, .. } = self;
-        let mut sought = inquiries.poll_sought(now, &self.polls, table, gate);
+        let mut sought = inquiries.poll_sought(now, &mut self.polls, table, gate);
         sought.extend(inquiries.seek(now, self.epochs.names_to_copy(&stuck), table, gate));
         sought.extend(self.table.poll_unstored_rivals(now));
         for name in sought {

@@ -70,9 +70,13 @@ impl Holdings<'_> {
         }
     }
 
-    /// Whether this node has the [newest](Self::newest) of these blocks.
-    pub fn covers(&self, held: &[Span]) -> bool {
-        self.newest(held).all(|height| self.has(height))
+    /// Whether the host has cancelled a block, or the judge has turned it down.
+    pub fn refuses(&self, name: BlockName) -> bool {
+        self.table.is_cancelled(name)
+            || match self.table.listed(name.height) {
+                Some(entry) => entry.refused.contains(&name.hash),
+                None => self.gate.ignored_at(name.height).any(|hash| hash == name.hash),
+            }
     }
 
     /// Those of these heights that this node needs in order to be ready. Entered heights and others are counted apart,

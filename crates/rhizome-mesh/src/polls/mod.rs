@@ -432,6 +432,22 @@ impl Polls {
         self.turn = turn;
     }
 
+    /// Reads the witnesses if these heights keep the lot from agreeing. Refused blocks never come, and the witnesses
+    /// must name them before the lot's word is stale.
+    pub fn bypass_lot(&mut self, now: Time, refused: &[Height]) {
+        let awaits = |read: &&mut Read| !read.awaited(refused, Time::ZERO, &self.asker).is_empty();
+        if now - self.witnesses.wanted >= POLL_EVERY
+            && self.lot.as_mut().is_some_and(|lot| lot.reads_mut().iter().any(awaits))
+        {
+            self.renew(now);
+        }
+    }
+
+    /// See [`Read::excuse`].
+    pub fn excuse(&mut self, member: PeerId, name: BlockName, until: Time) {
+        self.witnesses.excuse(member, name, until);
+    }
+
     /// See [`Read::awaited`].
     /// A block that this node refuses never comes. If `any_refused`, members that have missed the last poll are not counted on.
     pub fn awaited(&self, now: Time, stuck: &[Height], any_refused: bool) -> Vec<Height> {

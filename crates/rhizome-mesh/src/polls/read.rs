@@ -8,7 +8,7 @@ use rhizome_link::{PeerId, Time};
 use rhizome_multicast::report::NotReady;
 use rhizome_multicast::time::{ASK_AGAIN_AFTER, STALE_AFTER};
 use rhizome_overlay::{PublicKey, Votes};
-use rhizome_wire::names::Height;
+use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::{self, Spans};
 use rhizome_wire::wire::{MAX_SPAN_BYTES, PollAnswer};
 
@@ -37,6 +37,13 @@ pub(super) struct Asker {
     pub cut_off: Vec<PublicKey>,
 }
 
+/// A member has no block at a height but one that this node refuses.
+struct Excuse {
+    hash: BlockHash,
+    /// It covers no later vote.
+    until: Time,
+}
+
 #[derive(Default)]
 struct Voter {
     latest: Option<Answer>,
@@ -45,6 +52,7 @@ struct Voter {
     awaited: Option<Answer>,
     /// The newest vote of which this node lacks nothing.
     agreed: Option<Answer>,
+    excuses: BTreeMap<Height, Excuse>,
     needs: usize,
     /// One of its answers has left old heights out.
     was_cut: bool,
@@ -162,8 +170,16 @@ impl Read {
         if let Some(answer) = Answer::received(answer, sent_at - age, is_vote)
             && voter.latest.as_ref().map(rank) < Some(rank(&answer))
         {
+            voter.excuses.retain(|height, _| answer.held.iter().any(|span| span.contains(height)));
             voter.latest = Some(answer);
             voter.review(own);
+        }
+    }
+
+    /// Lets a member's votes up to that time list the height of a block that this node refuses.
+    pub fn excuse(&mut self, member: PeerId, BlockName { height, hash }: BlockName, until: Time) {
+        if let Some(key) = self.panel.key_of(member) {
+            self.voters.entry(key).or_default().excuses.insert(height, Excuse { hash, until });
         }
     }
 
@@ -238,20 +254,23 @@ impl Read {
     /// Only votes from `since` on can do without the holders.
     pub fn awaited(&self, stuck: &[Height], since: Time, asker: &Asker) -> Vec<Height> {
         let latest = |key: &PublicKey| self.voters.get(key)?.latest.as_ref();
-        let holds = |answer: &Answer, height| answer.held.iter().any(|span| span.contains(height));
-        let holds_none = |answer: &Answer| !stuck.iter().any(|height| holds(answer, height));
+        let holds = |key: &PublicKey, height: &Height| {
+            latest(key).is_some_and(|answer| {
+                answer.held.iter().any(|span| span.contains(height))
+                    && !self.voters[key].is_excused(answer, *height)
+            })
+        };
+        let holds_none = |key: &PublicKey| !stuck.iter().any(|height| holds(key, height));
         if !self.is_enough(asker, &|key| latest(key).is_some())
             || self.is_enough(asker, &|key| {
                 latest(key).is_some_and(|answer| {
-                    answer.is_vote && answer.asked_at >= since && holds_none(answer)
+                    answer.is_vote && answer.asked_at >= since && holds_none(key)
                 })
             })
         {
             return Vec::new();
         }
-        let weight = |height| {
-            self.panel.set.weight(|key| latest(key).is_some_and(|answer| holds(answer, height)))
-        };
+        let weight = |height| self.panel.set.weight(|key| holds(key, height));
         let mut weighed = Vec::from_iter(stuck.iter().map(|height| (weight(height), *height)));
         weighed.retain(|&(weight, _)| weight > 0);
         weighed.sort_unstable();
@@ -315,18 +334,27 @@ impl Read {
 }
 
 impl Voter {
+    fn is_excused(&self, vote: &Answer, height: Height) -> bool {
+        self.excuses.get(&height).is_some_and(|excuse| vote.asked_at <= excuse.until)
+    }
+
     fn review(&mut self, own: &Holdings<'_>) {
+        self.excuses
+            .retain(|&height, &mut Excuse { hash, .. }| own.refuses(BlockName { height, hash }));
         let rank = |answer: &Answer| (answer.asked_at, answer.is_firm);
         let is_new = |latest: &&Answer| {
             latest.is_vote && Some(rank(latest)) > self.agreed.as_ref().map(rank)
         };
         let Some(latest) = self.latest.as_ref().filter(is_new) else { return };
-        let is_met =
-            |awaited: &mut Answer| awaited.asked_at < latest.asked_at && own.covers(&awaited.held);
-        if own.covers(&latest.held) {
+        let is_covered = |vote: &Answer| {
+            own.newest(&vote.held).all(|height| own.has(height) || self.is_excused(vote, height))
+        };
+        let is_met = (self.awaited.as_ref())
+            .is_some_and(|awaited| awaited.asked_at < latest.asked_at && is_covered(awaited));
+        if is_covered(latest) {
             (self.agreed, self.awaited) = (Some(latest.clone()), None);
             return;
-        } else if let Some(met) = self.awaited.take_if(is_met) {
+        } else if let Some(met) = self.awaited.take_if(|_| is_met) {
             self.agreed = Some(met);
         }
         self.awaited.get_or_insert_with(|| latest.clone());

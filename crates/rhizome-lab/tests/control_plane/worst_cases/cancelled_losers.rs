@@ -1,11 +1,13 @@
 //! A node whose host has no use for the loser at a height, where another block is confirmed.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{Admission, BlockName, Header, Schedule};
+use rhizome_mesh::{Admission, BlockName, Header, Outgoing, PublicKey, Schedule, Time};
 
-use crate::net::{Net, bytes, members, roster};
+use crate::net::{Meddler, Net, bytes, members, pin, roster};
 
 const VICTIM: usize = 7;
 
@@ -134,4 +136,121 @@ fn a_node_that_had_stopped_waiting_asks_again_after_a_cut() {
         net.run(6000);
         assert_ready_only_with(&mut net, winner);
     }
+}
+
+/// A node hears the headers of these producers' blocks, passes none on, and cancels node 1's.
+fn hear_and_cancel(net: &mut Net, (from, node): (usize, usize), producers: &[usize]) {
+    net.nodes[node].filter = Some(Box::new(|frame| !matches!(frame, Frame::Header { .. })));
+    for &producer in producers {
+        net.show(from, node, &net.signed[producer].clone());
+        net.run(100);
+    }
+    let (now, loser) = (net.now, net.signed[1].name());
+    net.mesh(node).cancel(now, loser);
+}
+
+fn cancel_the_first_of_two(net: &mut Net) {
+    hear_and_cancel(net, (2, VICTIM), &[1, 0]);
+}
+
+/// The victim has no neighbour left to ask for another header.
+fn ignore_what_all_show(net: &mut Net) {
+    let loser = net.signed[1].clone();
+    ignore(net, loser.name());
+    net.nodes[VICTIM].cut_from = vec![0, 5, 6];
+    (2..5).for_each(|from| net.show(from, VICTIM, &loser));
+}
+
+/// Only its producer has each block. The victim's majority includes the loser's producer, which reaches nobody else.
+fn undecided(net: &mut Net, refuse: impl FnOnce(&mut Net)) {
+    net.start_all();
+    [0, 1].into_iter().for_each(|node| net.nodes[node].side = 1 + node as u8);
+    for producer in 0..2 {
+        assert_eq!(net.publish(producer, 1, bytes(1, 1000, producer as u64)), Ok(()));
+    }
+    net.run(100);
+    refuse(net);
+    [5, 6].into_iter().for_each(|node| net.nodes[node].side = 1 + node as u8);
+    (net.nodes[1].side, net.nodes[1].cut_from) = (0, vec![0, 2, 3, 4, 5, 6]);
+    net.run(15_000);
+}
+
+/// Lets the winner be confirmed, while a node that is ready stays in touch.
+fn assert_gets_the_late_winner(net: &mut Net, node: usize) {
+    assert!(!net.run_until(10_000, |net| !net.is_ready(node)), "it waits for the loser");
+    net.nodes.iter_mut().for_each(|node| node.side = 0);
+    assert!(net.run_until(60_000, |net| (2..VICTIM).all(|other| net.undelivered(other, [1]) == 0)));
+    assert!(net.confirm(0, 1).is_safe());
+    net.run(5000);
+    let lacks = |net: &Net| net.is_ready(node) && net.undelivered(node, [1]) == 1;
+    assert!(!net.run_until(20_000, lacks), "it stays ready without the confirmed block");
+    if net.meddler.take().is_some() {
+        net.run_until(30_000, |net| net.is_ready(node));
+    }
+    let (winner, disk) = (net.signed[0].name(), &net.nodes[node].disk);
+    let stored = disk.blocks.values().chain(disk.archive.values()).map(|block| block.name());
+    assert_eq!(Vec::from_iter(stored), [winner]);
+    assert!(net.is_ready(node));
+}
+
+#[test]
+fn a_node_that_stays_in_touch_gets_a_winner_that_is_confirmed_later() {
+    let mut net = Net::new(8, roster(members(8, 2), Schedule::Any));
+    undecided(&mut net, cancel_the_first_of_two);
+    assert_gets_the_late_winner(&mut net, VICTIM);
+}
+
+struct LosesHeadersTo(PublicKey);
+
+impl Meddler for LosesHeadersTo {
+    fn rewrite(&mut self, _: usize, to: &PublicKey, outgoing: &mut Outgoing) -> bool {
+        let frame = Frame::parse(&outgoing.frames[..outgoing.frame_len]);
+        *to != self.0 || !matches!(frame, Ok(Frame::Header { .. }))
+    }
+
+    fn carry(&mut self, at: Time, _: (usize, usize), bytes: Vec<u8>) -> Option<(Time, Vec<u8>)> {
+        Some((at, bytes))
+    }
+}
+
+#[test]
+fn so_does_one_whose_judge_has_ignored_the_loser() {
+    let mut net = Net::new(8, roster(members(8, 2), Schedule::Any));
+    undecided(&mut net, ignore_what_all_show);
+    let victim = net.nodes[VICTIM].config.identity.key();
+    net.meddler = Some(Rc::new(RefCell::new(LosesHeadersTo(victim))));
+    assert_gets_the_late_winner(&mut net, VICTIM);
+}
+
+fn assert_follower_gets_the_late_winner(heard: &[usize]) {
+    const FOLLOWER: usize = 8;
+    let mut net = Net::new(9, roster(members(8, 2), Schedule::Any));
+    net.nodes[FOLLOWER].config.pins = vec![pin(VICTIM)];
+    net.nodes[VICTIM].config.pins = vec![pin(FOLLOWER)];
+    undecided(&mut net, |net| {
+        cancel_the_first_of_two(net);
+        hear_and_cancel(net, (VICTIM, FOLLOWER), heard);
+    });
+    assert_gets_the_late_winner(&mut net, FOLLOWER);
+}
+
+#[test]
+fn so_does_a_follower_that_knows_both_headers() {
+    assert_follower_gets_the_late_winner(&[1, 0]);
+}
+
+/// Open. See `journal/bugs/ready-without-the-winner.md`.
+#[test]
+#[should_panic(expected = "it stays ready without the confirmed block")]
+fn so_does_a_follower_that_never_hears_the_winners_header() {
+    assert_follower_gets_the_late_winner(&[1]);
+}
+
+#[test]
+fn a_cancelled_block_that_spreads_late_makes_no_node_unready() {
+    let mut net = Net::new(8, roster(members(8, 2), Schedule::Any));
+    undecided(&mut net, cancel_the_first_of_two);
+    net.nodes[1].cut_from.clear();
+    assert!(!net.run_until(60_000, |net| !net.is_ready(VICTIM)));
+    assert_eq!([2, 3, 4, VICTIM].map(|node| net.undelivered(node, [1])), [0, 0, 0, 1]);
 }

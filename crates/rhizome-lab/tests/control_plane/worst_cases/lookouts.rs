@@ -130,3 +130,17 @@ fn a_far_lookout_is_not_polled_again_while_its_answer_is_on_its_way() {
     });
     assert!(far < near * 5 / 4, "{near} polls from near, and {far} from afar");
 }
+
+#[test]
+fn a_cancel_makes_no_far_node_unready() {
+    let (mut net, _, plain) = with_drawn_seats();
+    let (far, name) = (&plain[..10], net.dud(0, 1, 0).name());
+    far.iter().for_each(|&node| net.nodes[node].delay_ms = 250);
+    net.run(3000);
+    let now = net.now;
+    far.iter().for_each(|&node| net.mesh(node).cancel(now, name));
+    net.produce(1);
+    let is_upset = net.run_until(10_000, |net| far.iter().any(|&node| !net.is_ready(node)));
+    assert!(!is_upset, "a node is unready {:?} after its cancel", net.now - now);
+    assert!(far.iter().all(|&node| net.undelivered(node, [1]) == 1));
+}
