@@ -53,3 +53,18 @@ The new build was `efc5e6b6` with the one line of `945eea52`. In its broken run,
 
 Relays now send less surplus, and leave a parent after one strike. Real starved relays stall in ways that simulated ones do not, so a ledger may convict the honest there,
 and only a tunnel shows what fewer datagrams gain. Is the p99 of 298 real nodes now 0.7 of `9de79311`'s, or at least no worse than it was? The machines and the method are as above.
+
+**It is 0.96, so nothing was gained.** The rows are in the order of the runs, and the first met cold memory.
+
+| Build | p50 | p99 | Max, ms | Received / block | Most sent | Node's CPU, ms | Datagrams, out + in | Broken |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| `2ce0388e` | 919 | 1,218 | 1,425 | 1.30 | 2.50 | 259 | 13,317 + 8,660 | |
+| `9de79311` | 1,001 | 1,269 | 1,619 | 1.39 | 2.71 | 274 | 14,603 + 9,351 | `on-time`, `recovers` |
+| `2ce0388e` | 935 | 1,152 | 1,329 | 1.29 | 2.47 | 254 | 13,134 + 8,593 | |
+| `9de79311` | 998 | 1,248 | 1,352 | 1.40 | 2.79 | 276 | 14,134 + 9,452 | |
+| `2ce0388e` | 949 | 1,182 | 1,406 | 1.29 | 2.52 | 259 | 13,222 + 8,586 | |
+| `9de79311` | 981 | 1,180 | 1,428 | 1.41 | 2.68 | 272 | 14,867 + 9,500 | |
+
+- The ledger set off no storm: the bytes are as they were, and every promise held in all three runs.
+- The node's CPU is 0.94 of the old one's, where it was 0.89, and the p50 0.94 for 0.92. Datagrams stayed at 0.91. These are other machines, and `945eea52` did not run on them,
+  so we cannot tell whether the node became dearer. [Devnets side by side](last-third.md) showed no change.
