@@ -34,6 +34,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Patience](patience.md) | history | [one rule for a timeout](timeouts.md) |
 | [Slow nodes](slow-nodes.md) | current | |
 | [Outages](outages.md) | partly superseded | [overload](overload.md) |
+| [Many small blocks at once](small-blocks.md) | current | |
 
 ## Who are a node's neighbours?
 
@@ -46,6 +47,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Twelve peers](twelve-peers.md) | partly superseded | [unasked pieces](unasked-pieces.md) |
 | [Unasked pieces](unasked-pieces.md) | current | |
 | [Sentries and followers](pins.md) | partly superseded | [votes and changing validators](votes.md) |
+| [Stake in the overlay and the trees](stake-overlay.md) | current | |
 
 ## How fast may a node send?
 
@@ -56,6 +58,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [What moves a limit](measured-limits.md) | current | |
 | [The producer's window](producer-window.md) | partly superseded | [overload](overload.md) |
 | [Overload](overload.md) | current | |
+| [Shares: holding a rate beside another flow](shares.md) | current | |
 
 ## How is a piece made and checked?
 
@@ -85,6 +88,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Starvation](starvation.md) | partly superseded | [twelve peers](twelve-peers.md), [unasked pieces](unasked-pieces.md) |
 | [The position](position.md) | partly superseded | [the watermark](watermark.md) |
 | [The window](window.md) | history | [the position](position.md), [the watermark](watermark.md) |
+| [A ledger for each neighbour](ledger.md) | current | |
 
 ## When is a block safe?
 
@@ -100,6 +104,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Skips](skips.md) | current | |
 | [Asking for names](inquiries.md) | current | |
 | [Keepers by stake](keepers-by-stake.md) | current | |
+| [A remote signer](signer.md) | current | |
 
 ## How does a node run?
 
@@ -120,6 +125,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [The API's token](api-token.md) | current | |
 | [The API's reserves](api-reserves.md) | current | |
 | [Memory that creeps](memory-creep.md) | current | |
+| [The last third of the CPU, and the last 700 datagrams](last-third.md) | current | |
 
 ## How does a consensus use it?
 
@@ -128,6 +134,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Blocks by hash](by-hash.md) | partly superseded | [one table of blocks](table.md) |
 | [Embedding](embedding.md) | partly superseded | [hosts](hosts.md), [votes and changing validators](votes.md) |
 | [Votes and changing validators](votes.md) | current | |
+| [A whole chain over HTTP](http-chain.md) | current | |
 
 ## How is the code arranged?
 
