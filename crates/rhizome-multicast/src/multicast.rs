@@ -450,6 +450,9 @@ impl<B: Backend> Multicast<B> {
     /// Takes in the links' latest estimates, and sets the rates by them.
     pub fn refresh_links(&mut self, now: Time) {
         let before = self.around.congestion.uplink_rate();
+        for (slot, neighbour) in self.around.neighbours.iter() {
+            self.around.stakes[slot] = self.config.roster.relative_stake(neighbour.id);
+        }
         let stakes_differ = self.config.roster.relative_stake(self.around.me) != 1.0;
         let spare = if stakes_differ { ON_TIME / 10 } else { Duration::ZERO };
         self.around.spare_bytes = (before as f64 / 8.0 * spare.as_secs_f64()) as usize;

@@ -28,6 +28,8 @@ pub struct Neighbourhood {
     /// A neighbour may take all of a block of up to this many bytes from this node. Where stakes differ, an honest
     /// one may have no other that is rich or honest. Among equals it is 0.
     pub spare_bytes: usize,
+    /// Each neighbour's stake, as a multiple of the mean.
+    pub stakes: PerSlot<f32>,
     pub tuning: Tuning,
     pub neighbours: Neighbours,
     pub congestion: Congestion,
@@ -54,6 +56,7 @@ impl Neighbourhood {
             me,
             members,
             spare_bytes: 0,
+            stakes: PerSlot::default(),
             tuning,
             neighbours,
             congestion,

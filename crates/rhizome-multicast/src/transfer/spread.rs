@@ -119,13 +119,25 @@ impl Spread {
             let is_idle = view.now - progress.heard_at.max(made_at) > patience + neighbour.link.rtt
                 || (is_out && !view.peers.has_answered(slot));
             let lacking = if is_idle { 0 } else { view.block.sources() - progress.complete };
-            InFlight { lacking, taken: progress.taken(view) }
+            (InFlight { lacking, taken: progress.taken(view) }, view.stakes[slot])
         });
         let mut states: Vec<_> = states.collect();
         let excess = |state: &InFlight| state.lacking as f32 - state.taken;
-        states.sort_by(|a, b| excess(a).total_cmp(&excess(b)));
-        states.get(states.len() / 3).copied().unwrap_or_default()
+        states.sort_by(|a, b| excess(&a.0).total_cmp(&excess(&b.0)));
+        let third = first_third(states.iter().map(|&(_, stake)| stake));
+        states.get(third).map(|&(state, _)| state).unwrap_or_default()
     }
+}
+
+/// The position at which over a third of the seats or of the stake is reached. So cheap seats hold no producer back.
+fn first_third(mut stakes: impl ExactSizeIterator<Item = f32> + Clone) -> usize {
+    let (by_seat, total) = (stakes.len() / 3, stakes.clone().sum::<f32>());
+    let mut reached = 0.0;
+    let by_stake = stakes.position(|stake| {
+        reached += stake;
+        3.0 * reached > total
+    });
+    by_stake.map_or(by_seat, |by_stake| by_stake.min(by_seat))
 }
 
 #[cfg(test)]
@@ -140,6 +152,14 @@ mod tests {
     use crate::transfer::{Assembly, Availability};
 
     const GENERATIONS: usize = 100;
+
+    #[test]
+    fn a_third_of_the_seats_or_of_the_stake_opens_the_window() {
+        let third = |rich: Slot, stake| {
+            first_third((0..12).map(move |at| if at == rich { stake } else { 1.0 }))
+        };
+        assert_eq!([third(1, 1.0), third(1, 9.0), third(11, 99.0)], [4, 1, 4]);
+    }
 
     /// What is lacking at an age, if each of twelve neighbours has so many generations at each age.
     fn lacking_at(age_ms: u64, complete: impl Fn(Slot, u64) -> usize) -> usize {

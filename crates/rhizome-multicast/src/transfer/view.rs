@@ -51,6 +51,8 @@ pub(super) struct View<'a, B: Backend> {
     pub members: usize,
     /// See [`Neighbourhood::spare_bytes`].
     pub spare_bytes: usize,
+    /// See [`Neighbourhood::stakes`].
+    pub stakes: &'a [f32],
     pub tuning: &'a Tuning,
     pub trace: &'a Recorder,
     /// How far the node is behind its socket.
@@ -79,6 +81,7 @@ impl<'a, B: Backend> View<'a, B> {
             forest,
             members,
             spare_bytes: around.spare_bytes,
+            stakes: &around.stakes,
             tuning,
             trace,
             socket_lag,
