@@ -252,7 +252,7 @@ def read(out: Path) -> list[Line]:
         return [json.loads(line) for line in file]
 
 
-def report(out: Path) -> bool:
+def report(out: Path, checks: list[Callable[[Record], Findings]] = CHECKS) -> bool:
     """Prints the verdicts, and returns whether all held."""
     record, has_held = Record(read(out)), True
     lines = record.lines
@@ -261,7 +261,7 @@ def report(out: Path) -> bool:
     print(f"== {out.name}: {len(lines['round'])} rounds, {len(epochs)} epochs, {len(record.confirmed)} of {len(record.first_put)} heights confirmed,",
           f"{len(lines['kill'])} kills, {len(lines['pause'])} pauses, {sum(start['disk'] in ('empty', 'old') for start in lines['start'])} lost disks;",
           f"working again after {waits} s; cures: {[cure['how'] for cure in lines['cure']]}; load {lines['setup'][0]['load']:.0f}")
-    for check in CHECKS:
+    for check in checks:
         findings = list(check(record))
         wrong = [finding for finding in findings if finding] if findings else ["nothing was judged"]
         has_held &= not wrong

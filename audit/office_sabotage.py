@@ -13,10 +13,11 @@ from office_check import Findings, Line, Record
 
 # A witness that never loses its disk or its entry.
 NODE = 5
+# The check that must object, the lie, and the record with it.
+Lies = list[tuple[Callable[[Record], Findings], str, list[Line]]]
 
 
-def lies(lines: list[Line]) -> list[tuple[Callable[[Record], Findings], str, list[Line]]]:
-    """The check that must object, the lie, and the record with it."""
+def lies(lines: list[Line]) -> Lies:
     record = Record(lines)
     win = record.confirmed[max(record.confirmed)]
     height, end = win["height"], lines[-1]["t"]
@@ -52,10 +53,10 @@ def lies(lines: list[Line]) -> list[tuple[Callable[[Record], Findings], str, lis
     ]
 
 
-def main(out: Path) -> bool:
+def main(out: Path, plant: Callable[[list[Line]], Lies]) -> bool:
     lines = check.read(out)
     honest, is_sharp = Record(lines), True
-    for judge, lie, planted in lies(lines):
+    for judge, lie, planted in plant(lines):
         is_caught = sum(map(bool, judge(Record(planted)))) > sum(map(bool, judge(honest)))
         print(f"{judge.__name__:16} {'caught' if is_caught else 'MISSED'}: {lie}")
         is_sharp &= is_caught
@@ -63,4 +64,4 @@ def main(out: Path) -> bool:
 
 
 if __name__ == "__main__":
-    sys.exit(0 if main(Path(sys.argv[1])) else 1)
+    sys.exit(0 if main(Path(sys.argv[1]), lies) else 1)

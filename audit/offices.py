@@ -86,8 +86,11 @@ class Operator:
     def status(self, node: int) -> dict[str, Any]:
         return json.loads(self.clients[node].ask("GET", "/v1/status", timeout=3)[1] or "{}")
 
+    def text(self, plan: Plan) -> str:
+        return roster_text(self.head, self.entries, self.bed.keys, self.producers, plan)
+
     def write(self, file: Path, plan: Plan) -> None:
-        file.with_suffix(".new").write_text(roster_text(self.head, self.entries, self.bed.keys, self.producers, plan))
+        file.with_suffix(".new").write_text(self.text(plan))
         file.with_suffix(".new").rename(file)
 
     def load(self, node: int, plan: Plan) -> None:
@@ -140,10 +143,12 @@ class Operator:
 class Offices:
     """Rounds of a change among faults. After each, all is made whole, and the network must work again."""
 
+    operator_kind = Operator
+
     def __init__(self, name: str, seed: int, bed: Testbed, journal: Journal) -> None:
         producers, step, has_stake = PROGRAMMES[name]
         self.bed, self.journal, self.dice = bed, journal, random.Random(f"{name} {seed}")
-        self.operator, self.planner = Operator(bed, journal, producers), Planner(self.dice, has_stake)
+        self.operator, self.planner = self.operator_kind(bed, journal, producers), Planner(self.dice, has_stake)
         self.plan, self.loss = self.planner.first(), 0.1
         self.newest = multiprocessing.Value("i", 0)
         for client in self.operator.clients:
@@ -338,6 +343,9 @@ class Offices:
                 story()
         except TimeoutError:
             pass  # The record shows it.
+        self.finish()
+
+    def finish(self) -> None:
         self.contest.hold()
         self.read_back()
         time.sleep(2)
@@ -345,7 +353,7 @@ class Offices:
         self.journal.note("end", members=self.members())
 
 
-def play(name: str, seed: int, binary: Path, out: Path) -> None:
+def play(story: type[Offices], name: str, seed: int, binary: Path, out: Path) -> None:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     out.mkdir(parents=True)
     journal = Journal(out / "record.jsonl")
@@ -356,32 +364,32 @@ def play(name: str, seed: int, binary: Path, out: Path) -> None:
         roster = bed.work / "net/roster.toml"
         roster.write_text('schedule = "any"\n' + re.sub(r"(?m)^(\[schedule.*|schedule = .*|length = .*)\n", "", roster.read_text()))
         try:
-            Offices(name, seed, bed, journal).play()
+            story(name, seed, bed, journal).play()
         finally:
             bed.close()
             subprocess.run(["umount", "--lazy", disks], check=True)
 
 
-def main() -> bool:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def main(usage: str | None, story: type[Offices], programmes: list[str], report: Callable[[Path], bool]) -> bool:
+    parser = argparse.ArgumentParser(description=usage, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", type=Path)
     parser.add_argument("out", type=Path)
-    parser.add_argument("programmes", nargs="*", default=list(PROGRAMMES), help="all, unless named")
+    parser.add_argument("programmes", nargs="*", default=programmes, help="all, unless named")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_intermixed_args()
-    if unknown := set(options.programmes) - set(PROGRAMMES):
+    if unknown := set(options.programmes) - set(programmes):
         parser.error(f"no such programme: {', '.join(unknown)}")
     outs = {name: options.out / f"{name}-{options.seed}" for name in options.programmes}
     if name := os.environ.get("OFFICES_INSIDE"):
-        play(name, options.seed, options.binary.resolve(), outs[name])
+        play(story, name, options.seed, options.binary.resolve(), outs[name])
         return True
     if used := [str(out) for out in outs.values() if out.exists()]:
         parser.error(f"there is a record already: {', '.join(used)}")
     command = ["unshare", "--mount", "--net", sys.executable, "-B", *sys.argv]
     runs = {name: subprocess.Popen(command, env=os.environ | {"OFFICES_INSIDE": name}) for name in outs}
-    verdicts = [(run.wait() == 0) & office_check.report(outs[name]) for name, run in runs.items()]
+    verdicts = [(run.wait() == 0) & report(outs[name]) for name, run in runs.items()]
     return all(verdicts)
 
 
 if __name__ == "__main__":
-    sys.exit(0 if main() else 1)
+    sys.exit(0 if main(__doc__, Offices, list(PROGRAMMES), office_check.report) else 1)

@@ -1,7 +1,7 @@
 #!/bin/bash
-# repeat.sh BINARY OUT: the most telling part of the check of the promises, in about 30 minutes on 8 cores. Needs root.
+# repeat.sh BINARY OUT: the most telling part of the check of the promises, in about 35 minutes on 8 cores. Needs root.
 # Run it under `taskset -c` with your cores. It prints OUT/summary.txt, and exits with 1 if anything broke or did not run.
-#   STAGES="1 3"  only these stages (default 0 to 7, of which 0 changes the witnesses; stage 8, `producers` and `lines`, takes 7 minutes more, and stage 9 another 8)
+#   STAGES="1 3"  only these stages (default 0 to 7 and `chains`, of which 0 changes the witnesses; stage 8, `producers` and `lines`, takes 7 minutes more, and stage 9 another 8)
 #   OLD=DIR       has the older releases rhizome-77b282c, rhizome-d93c17f and rhizome-0.3.0; upgrades from those that it lacks are left out
 #   EMBEDDER=FILE audit/embedder built from the same code; `embedded` is left out without it
 # Disks are a tmpfs of each run's own, up to 16 GiB of memory; power.py brings its own. Runs whose times are judged closely go alone.
@@ -30,10 +30,11 @@ offices() {
     wait
 }
 
-for stage in ${STAGES:-0 1 2 3 4 5 6 7}; do
+for stage in ${STAGES:-0 chains 1 2 3 4 5 6 7}; do
     echo "$(date +%T) stage $stage" >&2
     case $stage in
         0) offices ;;
+        chains) python3 -B "$AUDIT/chains.py" "$BINARY" "$OUT/chains" > "$OUT/chains.txt" 2>&1 ;;
         1) together amnesia zeroes receipts chores terms trusting ;;
         2) power ;;
         3) together storm turnsuntold marathon ;;
