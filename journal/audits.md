@@ -373,3 +373,15 @@ Its author played the audit's `lines` as far as the shortage of cores, old and n
 
 The second column's difference is the fix. The third's is within the noise: a run either keeps up or falls behind for good, and `stable` broke in all but two, both of the old code.
 That spread also means that the comparisons above, of one or a few runs each, show less than they seemed to.
+
+## The stories of a chain's host
+
+`chains.py` reuses the network, faults and checks of `offices.py`. These checks and stories changed after they had failed:
+
+| What failed | Why | The change |
+|---|---|---|
+| `once` and `no_silent_gap`, in a storm of 2,247 blocks | The check. A restored backup's full log rightly began at `seq` 415. | They take the forgotten events from the record of the disk that was copied, if both share a full log's cursors. Six planted lies were caught, and a second reader agreed. |
+| `votes_arrive`, for 9 of 94,530 votes | The manual. A new process cannot rule out that the old one took what was sent just after the restart. | The manual states that limit, and the check excuses only votes within it. |
+| `signs_once`, `only_signed` and `roster_answers`, in their first run | The scripts read a height in the wrong byte order, and compared the field `dry_run`. | Corrected. |
+| `resumes`, in `aside` | The story gave one producer no blocks to confirm. | All three produce. |
+| `sets_aside`, after that | The others' blocks moved the window past the stuck block, and its producer gave it up after 51 s. It had no 201. | The others are quiet while it waits. |
