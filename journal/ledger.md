@@ -72,7 +72,7 @@ Pairs of honest nodes with a strike:
 The link's counts leave outages out on purpose, which we had not seen. In the last row the p99 was 1,055 and 1,045, against 1,083 and 1,068 before, and a node received 1.46 and 1.47 against 1.44 and 1.42.
 
 Fifty nodes with a fifth of a core each gave no strike in five blocks. **Uneven shares of a core give about 30 slow strikes** among 31 nodes in six blocks, about as many suspects as the old rules made.
-No link ended. The p99 there was 1,083 before and 1,093 to 1,153 on four later builds. Uneven lines gave 8.
+No link ended. The p99 there was 1,083 before and 1,093 to 1,153 on four later builds. Uneven lines gave 8. Beside one withholder among twelve nodes, two gave an honest relay such a strike on one seed of three.
 
 ## What failed
 
@@ -80,6 +80,7 @@ No link ended. The p99 there was 1,083 before and 1,093 to 1,153 on four later b
 |---|---|
 | The hedge and the short cut for the fast leader | 336 against 362, but 1.54 received against 1.39. |
 | Short patience for the big block | 31 timeouts a block against 13, and 761 against 735. Patience is now at least the seeding time, up to the old 180. |
+| Short timeouts behind a shared ocean path of 500 Mbit/s | Twelve nodes received 1.40, 1.40 and 1.38 against 1.32, 1.41 and 1.31, as [patience](patience.md) had found before. A node with any narrow path now keeps the 60 ms. Five seeds of six then give 1.27 to 1.36. Seed 2 floods the path and receives 1.50, which we did not trace. |
 | A suspect as the parent of last resort, at a long distance | A moved stripe kept its routes through the old first hop, and mended at leisure. The second big block took 784, and 743 once such routes were refused. |
 | Taking a much shorter route at once | Nothing for the fast leader or the big block. It went when suspects' routes were refused, since a liar could use it. |
 | The weaker test for loops also after a lost route | 722 against 743, but it takes offers that may come from the subtree. Branch `ledger-lost-routes`. |

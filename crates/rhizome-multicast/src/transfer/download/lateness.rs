@@ -183,7 +183,9 @@ pub(super) fn is_cheap<B: Backend>(view: &View<'_, B>) -> bool {
 
 /// Time for so many rounds of feedback that all are lost less than once in a hundred times, up to [`SHORT`].
 pub(crate) fn short<B: Backend>(view: &View<'_, B>, sender: &Neighbour) -> Duration {
-    if !view.is_live() || sender.has_outages(view.now) {
+    // Beyond a narrow path a parent waits in a queue that its own link does not show.
+    let is_narrow = || view.neighbours.iter().any(|(_, other)| other.rates.path_limit.is_some());
+    if !view.is_live() || sender.has_outages(view.now) || is_narrow() {
         return SHORT;
     }
     let loss = sender.link.loss_in.max(sender.link.loss_out).min(0.5);
