@@ -73,7 +73,11 @@ pub(crate) fn cases<'a>(comparison: &Comparison<'a>, delivery: Option<&Delivery>
             (Suspect::Link(from, to), _) => is_involved(from) && is_involved(to),
             (Suspect::Mesh, _) => true,
         };
-        case.weight *= if case.is_on_path { 1.0 } else { ASIDE };
+        // A node that most others distrust is on no path for that very reason.
+        let is_avoided = root.measure == Measure::Penalty
+            && !root.is_own()
+            && root.differences.len() * 2 > comparison.lives.len();
+        case.weight *= if case.is_on_path || is_avoided { 1.0 } else { ASIDE };
         case.weight *= if case.is_only_symptoms() { ASIDE } else { 1.0 };
         case
     };
