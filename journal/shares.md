@@ -73,3 +73,4 @@ Twelve numbers went all the same: they were near copies of times that the link, 
 - At 400 to 500 Mbit/s with 10 to 30 % loss, the block that meets BBR's start-up takes 1.5 to 1.65 s.
 - A path has no rivals. With BBR on an ocean of 500 Mbit/s, blocks take 2.3 to 3.2 s.
 - A downlink learns no ceiling of this kind, and `stale-baseline` drops 27 %, where it dropped 18.
+- On one seed of four, an ocean of 500 Mbit/s with no other flow dropped 25 %, and one node used over twice the usual CPU time. It probably took the other nodes' traffic for a rival. That was not traced.
