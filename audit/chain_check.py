@@ -97,7 +97,7 @@ def follows_a_restart(record: Record, send: Line, node: int) -> bool:
     start = max(life.began for life in record.lives[node] if life.began < send["began"])
     up = min(line["t"] for line in record.lines["reading"] if line["node"] == node and line["t"] > start)
     heard = min((line["t"] for line in record.lines["message"] if (line["node"], line["sender"]) == (node, send["node"]) and line["t"] > up), default=up)
-    return send["began"] < up + 2e-3 * delay_ms(send["node"], node) + (heard - up) / 8
+    return send["began"] < up + 2e-3 * delay_ms(send["node"], node) + min(heard - up, 10) / 8
 
 
 def votes_arrive(record: Record) -> Findings:

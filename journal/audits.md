@@ -381,7 +381,7 @@ That spread also means that the comparisons above, of one or a few runs each, sh
 | What failed | Why | The change |
 |---|---|---|
 | `once` and `no_silent_gap`, in a storm of 2,247 blocks | The check. A restored backup's full log rightly began at `seq` 415. | They take the forgotten events from the record of the disk that was copied, if both share a full log's cursors. Six planted lies were caught, and a second reader agreed. |
-| `votes_arrive`, for 9 of 94,530 votes | The manual. A new process cannot rule out that the old one took what was sent just after the restart. | The manual states that limit, and the check excuses only votes within it. |
+| `votes_arrive`, for 9 of 94,530 votes | The manual. A new process cannot rule out that the old one took what was sent just after the restart. | The manual states that limit, and the check excuses only votes within it, for a wait of 10 s at most. That is weaker, and a second reader took it as a change of the promise. |
 | `signs_once`, `only_signed` and `roster_answers`, in their first run | The scripts read a height in the wrong byte order, and compared the field `dry_run`. | Corrected. |
 | `resumes`, in `aside` | The story gave one producer no blocks to confirm. | All three produce. |
-| `sets_aside`, after that | The others' blocks moved the window past the stuck block, and its producer gave it up after 51 s. It had no 201. | The others are quiet while it waits. |
+| `sets_aside`, after that | The others' blocks moved the window past the stuck block, and its producer gave it up after 51 s. It had no 201. | The others are quiet while it waits, and each producer has two blocks a second, not one. So no story has such a block beside several producers. A second reader agreed. |
