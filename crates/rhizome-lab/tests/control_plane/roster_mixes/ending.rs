@@ -163,8 +163,15 @@ impl Story {
 
     /// The witnesses in office stay, and go on confirming, when the roster wishes for others that do not run.
     fn announce_absent_witnesses(&mut self) -> Judged {
-        let staying = self.newest().expect("an epoch").weights.clone();
+        let mut staying = self.newest().expect("an epoch").weights.clone();
         self.stop_leavers(&staying, 1.0);
+        // If no node could be spared, one leaves office first.
+        if let Some(leaver) = self.spare().pop_first().filter(|_| self.gone.is_empty()) {
+            staying = self.all_but(leaver);
+            self.write(self.last().draft.with_witnesses(&staying));
+            self.recover()?;
+            self.stop_for_good(leaver);
+        }
         let (mut wished, heavy) = (staying.clone(), staying.0.iter().sum());
         self.gone.iter().for_each(|&node| wished.0[node] = heavy);
         self.tally.add(Seen::AbsentSets, wished != staying);
@@ -174,6 +181,12 @@ impl Story {
         self.demand(Some(&staying))
     }
 
+    /// The other public nodes, with equal weights.
+    fn all_but(&self, left_out: usize) -> Weights {
+        let weight = |node| (node != left_out && node < self.cast.public).into();
+        Weights((0..self.files.len()).map(weight).collect())
+    }
+
     fn replace_one_of_three(&mut self) -> Judged {
         let three = self.newest().expect("an epoch").weights.witnesses();
         let mortal = &self.spare() & &three;
@@ -181,9 +194,7 @@ impl Story {
             return Ok(());
         };
         self.stop_for_good(dead);
-        let rest =
-            (0..self.files.len()).map(|node| (node != dead && node < self.cast.public).into());
-        let mut draft = self.last().draft.with_witnesses(&Weights(rest.collect()));
+        let mut draft = self.last().draft.with_witnesses(&self.all_but(dead));
         draft.stakes.remove(&dead);
         self.write(draft);
         self.recover()
