@@ -57,4 +57,8 @@ The cost is that a node which stays starved learns its uplink's rate only from b
 
 ## Open again
 
-With the tick and the new costs, all 16 seeds held at `efc5e6b6`. Some small fixes later, seed 9 has a p99 of 25.5 s. The others take 12 to 15 s, as before. The cause is not traced, and the test is expected to fail.
+With the tick and the new costs, all 16 seeds held at `efc5e6b6`. Some small fixes later, seed 9 has a p99 of 25.5 s. The others take 12 to 15 s, as before. It is the eighth cause again: the producer's cores let a train offer only 8 Mbit/s,
+and that cut its uplink from 105 to 25 Mbit/s for the rest of the run. All nodes were late alike.
+
+After later changes seed 9 takes 13.2 s, but by luck: one relay's limit still falls to 10 Mbit/s there, and the producer's to 39. So the test now also demands that no limit falls below a tenth
+of the line. It is expected to fail on that.

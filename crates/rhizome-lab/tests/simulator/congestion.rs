@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use rhizome_lab::record::Fact;
 use rhizome_lab::report::{Report, Verdict};
 use rhizome_lab::scenario::Scenario;
-use rhizome_lab::sim::Arithmetic;
+use rhizome_lab::sim::{Arithmetic, Run};
+use rhizome_trace::{Event, Quantity};
 
 use crate::{assert_held, assert_never_broken, on_many_seeds, play, scenario};
 
@@ -158,22 +159,41 @@ fn the_producer_keeps_its_line_full_although_its_neighbours_are_far() {
 }
 
 fn short_of_cores(seed: u64) -> Report {
+    rhizome_lab::check::judge(play_short_of_cores(seed).records)
+}
+
+fn play_short_of_cores(seed: u64) -> Run {
     // These cores need 5.5 s for a block. The last interval only lets the run go on.
     let intervals = [[0.75; 9].as_slice(), &[70.0]].concat();
     let load = format!("seed = {seed}\nnodes = 12\nblocks = 11\nblock_intervals_s = {intervals:?}");
     let scenario = scenario(&format!("{load}\nmbit = 1000\ncores = 0.4\nlinks.loss = 0.05"));
-    rhizome_lab::check::judge(play(&scenario, Arithmetic::Hollow, 2).records)
+    play(&scenario, Arithmetic::Hollow, 2)
+}
+
+/// The lowest limit that any node set for its uplink, in Mbit/s.
+fn lowest_uplink_limit(run: &Run) -> Option<u32> {
+    let records = run.traces.iter().flat_map(|trace| trace.records());
+    let limits = records.filter_map(|record| match record.expect("a whole record").event {
+        Event::Decided { quantity: Quantity::UplinkLimit, decision, .. } => {
+            Some(decision.to as u32)
+        }
+        _ => None,
+    });
+    limits.min()
 }
 
 /// The clock also runs while a block waits for the two before it.
 const FOUR_TURNS_MS: f64 = 4.0 * 5500.0;
 
-/// See `journal/bugs/starved-node-falls-behind.md`.
+/// Open: see `journal/bugs/starved-node-falls-behind.md`. Blocks are late only if the lowest limit is the producer's.
 #[test]
-#[should_panic(expected = "a node fell behind")]
+#[should_panic(expected = "a node took its cores for its line")]
 fn a_mesh_that_needs_longer_for_a_block_than_the_block_is_live_still_gets_each_in_its_turn() {
     for seed in 1..=16 {
-        let report = short_of_cores(seed);
+        let run = play_short_of_cores(seed);
+        let mbit = lowest_uplink_limit(&run).expect("a limit");
+        assert!(mbit >= 100, "a node took its cores for its line: {mbit} of 1,000 Mbit/s");
+        let report = rhizome_lab::check::judge(run.records);
         assert!(p99(&report) < FOUR_TURNS_MS, "a node fell behind\n{report}");
     }
 }
