@@ -539,6 +539,10 @@ impl<B: Backend> Transfer<B> {
             Some(seeding) => seeding.poll_conduct(&view),
             None => self.download.poll_conduct(&view),
         };
+        // A node that is short of CPU asks and reads late, so it cannot tell which sender was.
+        if view.block.starved_for() > view::SHORT && !view.block.is_own() {
+            observations.retain(|&(_, observation)| observation != Observation::Late);
+        }
         // Peers have had only as long as this node has known of the block, however old it is said to be.
         if self.is_marked || now - born.max(self.assembly.opened_at()) < DEADLINE {
             return Some(observations).filter(|observations| !observations.is_empty());
