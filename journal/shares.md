@@ -57,7 +57,7 @@ Six older rules of `Limit` were switched off, and none was deleted. Without all 
 Without the slight rise from a train, one seed of two went from 1 to 5 %. Without the proven rate, the floor under a standing queue and the rule for hidden queues,
 a node that starts beside BBR was 40 and 140 ms slower. Two seeds a case cannot show the rare faults for which those three were made.
 
-Twelve numbers went all the same: they were near copies of times that the link, the neighbours or the packet thread already name. One was added, the fair share.
+Thirteen numbers went all the same: most were near copies of times that the link, the neighbours or the packet thread already name. One was added, the fair share.
 
 ## Wrong guesses
 

@@ -17,6 +17,9 @@ A block costs each node 182 ms of CPU time, which is 1.1 s at that share. With f
 At `945eea52` the limit has moved. A simulated block costs 155 ms, by [costs that were fitted anew](../beat.md#the-simulators-costs). On a sixth of a core the p99 of eight seeds is 1,304 to 1,393 ms.
 On a seventh, four seeds have 1,532 to 1,592, and on an eighth 1,762 to 1,827. An eighth is still more than a node uses on average.
 
+With the ledger, seed 14 took 1,554 ms on a sixth of a core: a starved node convicted two honest parents for lateness. A relay whose timers were over 60 ms late in a block
+now charges no sender for being late with it. Seeds 1 to 17 take 1,285 to 1,418 ms.
+
 **Test.** In `crates/rhizome-lab/tests/simulator/limits.rs`, `nodes_that_share_their_cores_are_on_time` gives each node a sixth, and passes. `nodes_with_an_eighth_of_a_core_each_are_on_time` is expected to fail.
 
 **Cost.** None.

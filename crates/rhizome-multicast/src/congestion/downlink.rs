@@ -16,7 +16,7 @@ use rhizome_link::{Grant, LinkStats, Losses, Time};
 use rhizome_trace::{Decision, Quantity};
 
 use super::baseline::Baselines;
-use super::limit::{ALIKE, Effect, FLOOR, LAPSE, Limit, Policy};
+use super::limit::{ALIKE, Effect, FLOOR, LAPSE, Limit, Policy, SEARCH_STEP};
 use super::sample::{Common, Evidence, Sample};
 use super::{FIRST_GUESS, Host, IDLE_AFTER, INTERVAL, MIN_LINK_PACKETS};
 use crate::slot::{Slot, Slots, median};
@@ -44,14 +44,17 @@ pub(super) const PATH: Policy = Policy {
     least_survival: 0.6,
     ..DOWNLINK
 };
-/// The limits' ceiling, in multiples of the guess at the downlink's rate.
-const HEADROOM: f64 = 1.5;
 /// The fewest packets in an interval.
 const MIN_PACKETS: u64 = 40;
 /// Every neighbour gets at least this share of a full downlink, for what is requested of it next.
 const LEAST_SHARE: f64 = 0.02;
 /// The downlink is holding senders back if this share of it is being used.
 const FULL: f64 = 0.5;
+
+/// The limits' ceiling: the largest step above the guess at the downlink's rate, which a probing sender may take.
+fn ceiling_for(guess: f64) -> f64 {
+    (1.0 + 2.0 * SEARCH_STEP) * guess
+}
 
 /// A rate of arrivals, averaged exponentially over the time after which a node counts as idle.
 #[derive(Clone, Copy, Default)]
@@ -179,7 +182,7 @@ pub(super) struct DownlinkControl {
 impl DownlinkControl {
     /// `most` is the operator's ceiling, and `known` the limit from before a restart.
     pub fn new(most: f64, uplink: f64, known: Option<f64>) -> DownlinkControl {
-        let ceiling = HEADROOM * uplink.max(FIRST_GUESS).min(most);
+        let ceiling = ceiling_for(uplink.max(FIRST_GUESS).min(most));
         let meter = Meter::new(Limit::new(Time::ZERO, DOWNLINK, known.unwrap_or(ceiling), ceiling));
         DownlinkControl { meter, most, ceiling, common: (1.0, 0.0), ..DownlinkControl::default() }
     }
@@ -278,7 +281,7 @@ impl DownlinkControl {
     /// Takes in what the links have measured. Returns how many limits were cut.
     pub fn update(&mut self, now: Time, stats: &Slots<LinkStats>, host: Host, uplink: f64) -> u64 {
         // Most lines are as fast down as up, and few are slower.
-        self.ceiling = HEADROOM * uplink.max(FIRST_GUESS).max(self.peak).min(self.most);
+        self.ceiling = ceiling_for(uplink.max(FIRST_GUESS).max(self.peak).min(self.most));
         self.is_at_most = self.most < FIRST_GUESS || self.useful.at(now) > ALIKE * self.most;
         if let Some(rivals) = host.rivals {
             self.meter.limit.record_idle(now, rivals.on_downlink);
