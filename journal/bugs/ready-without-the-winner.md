@@ -20,14 +20,24 @@ Both showed in simulation.
 
 - **A winner that came late.** Members that held nothing counted towards the excuse. A node that knew both headers and stayed in touch was still ready 5 s after they had confirmed the other block, and so was its follower.
   An excuse that lapses when such a member lists the height would not do: the next majority need not include that member, and it may list the height between its answer and the survey's end.
-  A pin also lists heights at which only others have blocks, so its votes look the same once it has the winner. At a disputed height its answer therefore excuses only earlier votes. That costs one survey of the pins for each poll, while the height is among the newest 64 and the pins hold nothing there.
+  A pin also lists heights at which only others have blocks, so its votes look the same once it has the winner. Its answer therefore excuses only earlier votes.
 - **A cancel made a far node that goes by its lot unready.** It turned to the witnesses only when its word was 4 s old, and then needed a poll and a survey. It now reads them as soon as a refused block keeps the lot from agreeing.
   The test is `worst_cases::lookouts::a_cancel_makes_no_far_node_unready`, with round trips of 510 ms.
 
+## What the second fix missed
+
+Each of these showed in simulation, and has a test in the same file.
+
+- **A follower that never heard the winner's header** excused the whole height once its pins held nothing there. It now surveys each pin after each vote (`rechecks.rs`). One survey covers all such heights among the newest 64, and ends when that pin has answered.
+  It costs one to three requests for each pin and vote. A pin that holds the refused block is asked only once. Listing a pin's own blocks apart in its answer would save that round trip, but changes the wire, and a pin with a block must still name it.
+- **Many cancels made a follower unready,** with each third block cancelled by it and its pins. Surveys ran one at a time, for 0.8 s and about ten heights each. The new ones wait for nothing but their answers.
+- **One pin held the loser, and the other got the winner.** The first was half of the pins, which excused the height. Any pin that names another block now sets off an inquiry.
+- **A new witness** excused a whole height if it refused the block with the most holders, even one, and stayed ready without a later winner. Its copy now passes over only those sources that hold a refused block, and excuses nothing.
+
+Found by reading: an excuse covered a pin's votes as of any time before the survey began. A vote can come later and be as of such a time, so it now covers only those that had come.
+
 ## Open
 
-A node that goes by its pins, and has listed no dispute at the height, still excuses all of it if its pins hold nothing there. It then stays ready without a later winner until that block's header reaches it.
-`so_does_a_follower_that_never_hears_the_winners_header` is expected to fail. Asking for each poll there too would follow every cancel that a validator shares with its sentries, and surveys run one at a time, for 0.8 s each.
-The cure is probably for a pin's answer to list its own blocks apart from those of its majority.
-
-Not played: a new witness that copies a height excuses all of it if it refuses the block with the most holders, however few those are.
+A node that goes by its pins learns names only from them. If it refuses the loser, and half of its pins have stored that loser or refuse the winner, their votes make it ready without the winner.
+It fetches the winner after the next poll if another pin has it, and otherwise not until it hears the header. `a_follower_gets_the_winner_although_its_only_pin_holds_the_loser` is expected to fail.
+Waiting for whatever one pin names would let that pin keep the node unready. The cure is probably for a pin to survey its witnesses in turn, and pass on the name that most hold.

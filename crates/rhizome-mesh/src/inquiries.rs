@@ -11,8 +11,8 @@
 //! - A rival is sought only once over half have answered, so a node that is cut off with a loser does not take it.
 //! - A pin's rival is no vote. It is sought only after the first header's block, and never takes that header's place.
 //! - A cancel or the judge refuses one block. That ends the wait at a height only if over half hold refused ones, so
-//!   that no other can be confirmed. If fewer do, only their votes are excused. Pins need only hold no other, and
-//!   are asked anew for each poll if a rival is known.
+//!   that no other can be confirmed. If fewer do, only their votes are excused. Pins cannot show as much, so they
+//!   are [asked after each vote](crate::rechecks) while the height is among the newest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,6 +23,7 @@ use rhizome_wire::wire::{Names, NamesRequest, Post};
 
 use crate::gate::Gate;
 use crate::polls::{Holdings, Polls};
+use crate::rechecks::Rechecks;
 use crate::search::Searches;
 use crate::survey::Survey;
 use crate::table::{Entry, Table};
@@ -72,6 +73,7 @@ pub(crate) struct Inquiries {
     by_height: BTreeMap<Height, Inquiry>,
     /// There is one at a time, since members ration their answers.
     round: Option<Round>,
+    rechecks: Rechecks,
     was_up_to_date: bool,
 }
 
@@ -85,7 +87,7 @@ impl Inquiries {
     pub fn handle_upkeep(
         &mut self,
         now: Time,
-        (stuck, table): (&[Height], &Table),
+        (stuck, own): (&[Height], &Holdings<'_>),
         polls: &mut Polls,
         searches: &Searches,
     ) {
@@ -97,15 +99,19 @@ impl Inquiries {
         }
         self.by_height.retain(|height, inquiry| inquiry.sought.is_some() || stuck.contains(height));
         let sought = self.by_height.values().filter(|inquiry| inquiry.sought.is_some()).count();
+        self.rechecks.handle_upkeep(now, stuck, own, polls);
         if self.round.is_some() || stuck.is_empty() {
             return;
         }
         let mut refused = stuck.to_vec();
-        refused.retain(|&height| !table.listed(height).is_some_and(Entry::is_lacking));
+        refused.retain(|&height| !own.table.listed(height).is_some_and(Entry::is_lacking));
         if !refused.is_empty() {
             polls.bypass_lot(now, &refused);
         }
-        let mut heights = polls.awaited(now, stuck, !refused.is_empty());
+        let mut unwatched = stuck.to_vec();
+        unwatched.retain(|&height| !self.rechecks.watches(height));
+        let mut heights = Vec::from_iter(self.rechecks.leads());
+        heights.extend(polls.awaited(now, &unwatched, !refused.is_empty()));
         let inquiry = |height: &Height| self.by_height.get(height);
         heights.retain(|height| inquiry(height).is_none_or(|inquiry| inquiry.is_due(now)));
         heights.sort_by_key(|height| inquiry(height).map_or(0, |inquiry| inquiry.failures));
@@ -115,6 +121,7 @@ impl Inquiries {
         if let Some((&lowest, &highest)) = heights.iter().min().zip(heights.iter().max()) {
             // Another kind of survey may begin in the same instant, and must not share the stamp.
             let survey = Survey::new(!polls.stamp(now), lowest..=highest);
+            self.rechecks.record_inquiry(&heights);
             self.round = Some(Round { survey, heights, began: now, has_asked_again: false });
         }
     }
@@ -131,11 +138,9 @@ impl Inquiries {
         let busy = self.by_height.values().filter(|inquiry| inquiry.sought.is_some()).count();
         let begin = |(height, mut hashes): (Height, Vec<BlockHash>)| {
             let likeliest = *hashes.first()?;
-            hashes.retain(|&hash| {
-                hash == likeliest || !is_refused(BlockName { height, hash }, table, gate)
-            });
+            hashes.retain(|&hash| !is_refused(BlockName { height, hash }, table, gate));
             let inquiry = Some(self.by_height.entry(height).or_default())
-                .filter(|inquiry| inquiry.is_due(now))?;
+                .filter(|inquiry| inquiry.is_due(now) && !hashes.is_empty())?;
             let hash = hashes[inquiry.failures as usize % hashes.len()];
             let name = BlockName { height, hash };
             inquiry.aim_at(now, (name, hash == likeliest), table, gate).then_some(name)
@@ -145,18 +150,20 @@ impl Inquiries {
 
     /// The requests that are due.
     pub fn poll_round(&mut self, now: Time, polls: &Polls) -> Vec<(PeerId, NamesRequest)> {
-        let Some(round) = &mut self.round else { return Vec::new() };
-        if now - round.began >= ASK_AGAIN_AFTER
-            && !std::mem::replace(&mut round.has_asked_again, true)
-        {
-            let blank = round.survey.sheets().filter(|(_, sheet)| {
-                round.heights.iter().all(|height| !sheet.names.contains_key(height))
-            });
-            for member in Vec::from_iter(blank.map(|(member, _)| member)) {
-                round.survey.forget(member);
+        let mut requests = self.rechecks.poll_round(now);
+        if let Some(round) = &mut self.round {
+            if now - round.began >= ASK_AGAIN_AFTER
+                && !std::mem::replace(&mut round.has_asked_again, true)
+            {
+                let blank = round.survey.sheets().filter(|(_, sheet)| {
+                    round.heights.iter().all(|height| !sheet.names.contains_key(height))
+                });
+                for member in Vec::from_iter(blank.map(|(member, _)| member)) {
+                    round.survey.forget(member);
+                }
             }
+            requests.extend(round.survey.poll_round(now, polls.members()));
         }
-        let mut requests = round.survey.poll_round(now, polls.members());
         for (_, request) in &mut requests {
             request.is_second_hand = polls.is_second_hand();
         }
@@ -164,6 +171,7 @@ impl Inquiries {
     }
 
     pub fn handle_names(&mut self, from: PeerId, names: &Names) {
+        self.rechecks.handle_names(from, names);
         if let Some(round) = &mut self.round {
             round.survey.handle_names(from, names);
         }
@@ -185,8 +193,9 @@ impl Inquiries {
                 return false;
             }
             let inquiry = self.by_height.entry(height).or_default();
+            let has_lead = self.rechecks.watches(height);
             let Some(Choice { hash, is_outvoted }) =
-                inquiry.choose((height, table, gate), &round.survey, waited, polls)
+                inquiry.choose((height, table, gate), &round.survey, (waited, has_lead), polls)
             else {
                 if waited >= GIVE_UP_AFTER {
                     inquiry.fail(now);
@@ -195,7 +204,14 @@ impl Inquiries {
             };
             let name = BlockName { height, hash };
             let own = Holdings { table, gate };
-            if own.refuses(name) && !excuse_votes(name, (&round.survey, round.began), &own, polls) {
+            let stays_awaited = own.refuses(name)
+                && if polls.is_second_hand() {
+                    self.rechecks.watch(name);
+                    !polls.is_too_old(height, &own)
+                } else {
+                    !excuse_votes(height, &round.survey, &own, polls)
+                };
+            if stays_awaited {
                 // Other heights go first, but the next member to list this one is asked without a backoff.
                 inquiry.failures += 1;
                 inquiry.tried.clear();
@@ -236,12 +252,13 @@ impl Inquiry {
         self.sought.is_some()
     }
 
-    /// The block to seek at a height, if the answers so far are enough to tell.
+    /// The block to seek at a height, if the answers so far are enough to tell. With a [lead](Rechecks::leads), pins
+    /// that hold a refused block do not decide.
     fn choose(
         &mut self,
         (height, table, gate): (Height, &Table, &Gate),
         survey: &Survey,
-        waited: Duration,
+        (waited, has_lead): (Duration, bool),
         polls: &Polls,
     ) -> Option<Choice> {
         let (entry, mut namers) = (table.listed(height), BTreeMap::<_, Vec<(PeerId, Post)>>::new());
@@ -251,6 +268,8 @@ impl Inquiry {
                 namers.entry(name.hash).or_default().push((member, sheet.post));
             }
         }
+        namers
+            .retain(|&hash, _| !(has_lead && is_refused(BlockName { height, hash }, table, gate)));
         let others = namers.iter().filter(|(hash, _)| **hash != first).flat_map(|(_, who)| who);
         let is_outvoted = polls.is_most(others.copied(), false);
         let is_most = |who: &[(PeerId, Post)]| polls.is_most(who.iter().copied(), false);
@@ -298,26 +317,7 @@ impl Inquiry {
 
 /// Excuses the votes of members that list a refused block's height only for such blocks. Returns whether the whole
 /// height is excused.
-fn excuse_votes(
-    refused: BlockName,
-    (survey, began): (&Survey, Time),
-    own: &Holdings<'_>,
-    polls: &mut Polls,
-) -> bool {
-    let height = refused.height;
-    if polls.is_second_hand() {
-        if !own.table.listed(height).is_some_and(Entry::is_disputed) {
-            return true;
-        }
-        // A pin also lists heights at which only others have blocks, so its votes do not show when it gets one.
-        for (pin, sheet) in survey.sheets() {
-            let name = sheet.names.get(&height);
-            if name.is_none_or(|name| own.refuses(BlockName { height, hash: name.hash })) {
-                polls.excuse(pin, refused, began);
-            }
-        }
-        return false;
-    }
+fn excuse_votes(height: Height, survey: &Survey, own: &Holdings<'_>, polls: &mut Polls) -> bool {
     let mut holders = Vec::new();
     for (member, sheet) in survey.sheets() {
         let held = sheet.names.get(&height).filter(|name| name.is_held);

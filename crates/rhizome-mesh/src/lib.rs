@@ -41,6 +41,7 @@ mod gate;
 mod inquiries;
 mod loads;
 mod produce;
+mod rechecks;
 mod search;
 
 // Dispatch.

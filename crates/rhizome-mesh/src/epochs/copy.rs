@@ -211,7 +211,10 @@ impl Sources<'_> {
             let is_given_up = |height| {
                 has_sought && sheet.closed.contains(height) && own.table.listed(height).is_some()
             };
-            if own.newest(&held).all(|height| own.has(height) || is_given_up(height)) {
+            let is_refused =
+                |height| own.refuses(BlockName { height, hash: sheet.names[&height].hash });
+            let is_done = |height| own.has(height) || is_refused(height) || is_given_up(height);
+            if own.newest(&held).all(is_done) {
                 let is_unlisted = |&height: &Height| !own.table.listed(height).is_some_and(&holds);
                 unlisted.extend(own.newest(&held).filter(is_unlisted));
             } else {

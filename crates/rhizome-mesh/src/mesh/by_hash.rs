@@ -15,6 +15,7 @@ use rhizome_wire::wire::{Frame, Query};
 
 use super::Mesh;
 use crate::answers;
+use crate::polls::Holdings;
 use crate::search::Forged;
 
 impl<B: Backend> Mesh<B> {
@@ -133,7 +134,8 @@ impl<B: Backend> Mesh<B> {
             &self.inventories,
             &self.gate,
         );
-        self.inquiries.handle_upkeep(now, (&stuck, &self.table), &mut self.polls, &self.searches);
+        let own = Holdings { table: &self.table, gate: &self.gate };
+        self.inquiries.handle_upkeep(now, (&stuck, &own), &mut self.polls, &self.searches);
         let Mesh { inquiries, table, gate, .. } = self;
         let mut sought = inquiries.poll_sought(now, &mut self.polls, table, gate);
         sought.extend(inquiries.seek(now, self.epochs.names_to_copy(&stuck), table, gate));

@@ -28,7 +28,8 @@ impl<B: Backend> Mesh<B> {
         // This node's own vote lists these too.
         let own = Holdings { table: &self.table, gate: &self.gate };
         let inherited = self.epochs.inherited().listed(&self.table);
-        match inherited.iter().filter(|name| !own.has(name.height)).count() {
+        match inherited.iter().filter(|&&name| !own.has(name.height) && !own.refuses(name)).count()
+        {
             0 => Ok(()),
             missing => Err(NotReady::CatchingUp { missing }),
         }

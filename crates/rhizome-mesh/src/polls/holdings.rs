@@ -79,6 +79,13 @@ impl Holdings<'_> {
             }
     }
 
+    /// The block of a height's first header, if this node refuses it.
+    pub fn refused_at(&self, height: Height) -> Option<BlockName> {
+        let listed = self.table.listed(height).map(|entry| entry.header.hash());
+        let hash = listed.or_else(|| self.gate.ignored_at(height).next())?;
+        Some(BlockName { height, hash }).filter(|&name| self.refuses(name))
+    }
+
     /// Those of these heights that this node needs in order to be ready. Entered heights and others are counted apart,
     /// so that no producer's surplus hides the chain's blocks.
     pub fn newest(&self, held: &[Span]) -> impl Iterator<Item = Height> {

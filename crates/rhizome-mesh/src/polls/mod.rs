@@ -16,6 +16,7 @@ mod lot;
 mod panel;
 mod read;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
@@ -256,9 +257,10 @@ impl Polls {
             self.is_enough(&|_| true, has_closed)
                 && !self.is_enough(&|key| !passes(key), has_closed)
         };
+        let is_refused = || self.is_second_hand() && own.refused_at(height).is_some();
         if decides(&is_blind) {
             Err(NotReady::Pruned)
-        } else if own.has(height) && decides(&lists) {
+        } else if (own.has(height) || is_refused()) && decides(&lists) {
             Err(NotReady::Rival)
         } else if decides(&lists)
             && self.witnesses.panel.set.weight(self.witnesses.latest(since, holds)) == 0
@@ -446,6 +448,25 @@ impl Polls {
     /// See [`Read::excuse`].
     pub fn excuse(&mut self, member: PeerId, name: BlockName, until: Time) {
         self.witnesses.excuse(member, name, until);
+    }
+
+    /// See [`Read::needed`].
+    pub fn needed(&self, own: &Holdings<'_>) -> BTreeSet<Height> {
+        self.witnesses.needed(own)
+    }
+
+    /// Whether members list a height, and each of those lists so many above it that "ready" says nothing of it.
+    pub fn is_too_old(&self, height: Height, own: &Holdings<'_>) -> bool {
+        self.witnesses.lists(height) && !self.needed(own).contains(&height)
+    }
+
+    /// See [`Read::unexcused`].
+    pub fn unexcused(
+        &self,
+        member: PeerId,
+        own: &Holdings<'_>,
+    ) -> Option<(Time, BTreeSet<Height>)> {
+        self.witnesses.unexcused(member, own)
     }
 
     /// See [`Read::awaited`].

@@ -1,7 +1,7 @@
 //! The answers of one panel, and the rounds of polls that get them.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
@@ -12,6 +12,7 @@ use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::{self, Spans};
 use rhizome_wire::wire::{MAX_SPAN_BYTES, PollAnswer};
 
+use super::LEEWAY;
 use super::answer::Answer;
 use super::holdings::Holdings;
 use super::panel::{Kind, Panel};
@@ -183,6 +184,32 @@ impl Read {
         }
     }
 
+    /// Whether any member's latest answer lists a height as held.
+    pub fn lists(&self, height: Height) -> bool {
+        let answers = self.voters.values().filter_map(|voter| voter.latest.as_ref());
+        answers.flat_map(|answer| &answer.held).any(|span| span.contains(&height))
+    }
+
+    /// The heights that are among the [newest](Holdings::newest) of any member.
+    pub fn needed(&self, own: &Holdings<'_>) -> BTreeSet<Height> {
+        self.voters.values().flat_map(|voter| voter.needed(own)).collect()
+    }
+
+    /// The time of a member's latest vote, and those of its newest heights at which that has no [excuse](Self::excuse).
+    /// A pin repeats its old word until it has new, and jitter must not make that pass for another vote.
+    pub fn unexcused(
+        &self,
+        member: PeerId,
+        own: &Holdings<'_>,
+    ) -> Option<(Time, BTreeSet<Height>)> {
+        let key = self.panel.key_of(member)?;
+        let (voter, voted_at) = (self.voters.get(&key)?, self.voted_at(&key)?);
+        let since = if voted_at >= self.wanted { voted_at } else { voted_at - LEEWAY };
+        let is_open =
+            |height: &Height| voter.excuses.get(height).is_none_or(|excuse| excuse.until < since);
+        Some((voted_at, voter.needed(own).filter(is_open).collect()))
+    }
+
     /// On whose word this node is up to date as of `since`, if it is.
     pub fn word_since(&self, since: Time, asker: &Asker) -> Option<Word> {
         if since > self.ended_at {
@@ -334,6 +361,10 @@ impl Read {
 }
 
 impl Voter {
+    fn needed(&self, own: &Holdings<'_>) -> impl Iterator<Item = Height> {
+        self.latest.iter().chain(&self.awaited).flat_map(|vote| own.newest(&vote.held))
+    }
+
     fn is_excused(&self, vote: &Answer, height: Height) -> bool {
         self.excuses.get(&height).is_some_and(|excuse| vote.asked_at <= excuse.until)
     }

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{Admission, BlockName, Header, Outgoing, PublicKey, Schedule, Time};
 
-use crate::net::{Meddler, Net, bytes, members, pin, roster};
+use crate::net::{Meddler, Net, bytes, identity, members, pin, roster};
 
 const VICTIM: usize = 7;
+const FOLLOWER: usize = 8;
 
 /// Node 0's block is confirmed while node 1, which has signed the loser, and the victim are cut off. Gives both names.
 fn decided_without_the_victim() -> (Net, BlockName, BlockName) {
@@ -223,7 +224,6 @@ fn so_does_one_whose_judge_has_ignored_the_loser() {
 }
 
 fn assert_follower_gets_the_late_winner(heard: &[usize]) {
-    const FOLLOWER: usize = 8;
     let mut net = Net::new(9, roster(members(8, 2), Schedule::Any));
     net.nodes[FOLLOWER].config.pins = vec![pin(VICTIM)];
     net.nodes[VICTIM].config.pins = vec![pin(FOLLOWER)];
@@ -239,9 +239,7 @@ fn so_does_a_follower_that_knows_both_headers() {
     assert_follower_gets_the_late_winner(&[1, 0]);
 }
 
-/// Open. See `journal/bugs/ready-without-the-winner.md`.
 #[test]
-#[should_panic(expected = "it stays ready without the confirmed block")]
 fn so_does_a_follower_that_never_hears_the_winners_header() {
     assert_follower_gets_the_late_winner(&[1]);
 }
@@ -253,4 +251,78 @@ fn a_cancelled_block_that_spreads_late_makes_no_node_unready() {
     net.nodes[1].cut_from.clear();
     assert!(!net.run_until(60_000, |net| !net.is_ready(VICTIM)));
     assert_eq!([2, 3, 4, VICTIM].map(|node| net.undelivered(node, [1])), [0, 0, 0, 1]);
+}
+
+fn link(net: &mut Net, one: usize, other: usize) {
+    net.nodes[one].config.pins.push(pin(other));
+    net.nodes[other].config.pins.push(pin(one));
+}
+
+#[test]
+fn many_cancels_that_followers_share_with_their_pins_make_none_unready() {
+    let mut net = Net::new(10, roster(members(8, 1), Schedule::Any));
+    for (one, other) in [(6, FOLLOWER), (7, FOLLOWER), (FOLLOWER, 9)] {
+        link(&mut net, one, other);
+    }
+    net.nodes.iter_mut().for_each(|node| node.delay_ms = 50);
+    net.start_all();
+    net.run(5000);
+    net.loss = 0.1;
+    let is_upset = |net: &Net| !net.is_ready(FOLLOWER) || !net.is_ready(9);
+    for height in 1..=150 {
+        let (now, name) = (net.now, net.dud(0, height, 0).name());
+        (6..10).filter(|_| height % 3 == 0).for_each(|node| net.mesh(node).cancel(now, name));
+        net.nodes[6].side = u8::from(height > 100);
+        net.produce(height);
+        assert!(!net.run_until(400, is_upset), "a follower is unready at height {height}");
+    }
+    assert!(!net.run_until(20_000, is_upset));
+    assert_eq!([FOLLOWER, 9].map(|node| net.undelivered(node, 1..=150)), [50; 2]);
+}
+
+/// The follower cancels the loser, which its first pin has signed and stored.
+fn assert_follower_of_the_losers_producer_gets_the_winner(pins: &[usize]) {
+    let mut net = Net::new(9, roster(members(8, 2), Schedule::Any));
+    pins.iter().for_each(|&node| link(&mut net, node, FOLLOWER));
+    undecided(&mut net, |net| {
+        let (now, loser) = (net.now, net.signed[1].clone());
+        net.nodes[FOLLOWER].filter = Some(Box::new(|frame| !matches!(frame, Frame::Header { .. })));
+        net.mesh(FOLLOWER).cancel(now, loser.name());
+        net.mesh(FOLLOWER).propose_header(loser);
+        cancel_the_first_of_two(net);
+    });
+    assert_gets_the_late_winner(&mut net, FOLLOWER);
+}
+
+#[test]
+fn a_follower_gets_the_winner_from_one_pin_although_the_other_holds_the_loser() {
+    assert_follower_of_the_losers_producer_gets_the_winner(&[1, 2]);
+}
+
+/// Open. See `journal/bugs/ready-without-the-winner.md`.
+#[test]
+#[should_panic(expected = "it stays ready without the confirmed block")]
+fn a_follower_gets_the_winner_although_its_only_pin_holds_the_loser() {
+    assert_follower_of_the_losers_producer_gets_the_winner(&[1]);
+}
+
+#[test]
+fn a_new_witness_that_refuses_the_only_block_of_its_sources_gets_a_later_winner() {
+    let [before, after] = [[1, 2, 3, 4, 5], [2, 3, 4, 5, VICTIM]].map(|witnesses| {
+        let mut all = members(8, 2);
+        all[0].witnesses = witnesses.iter().map(|&node| identity(node).key()).collect();
+        all[1].witnesses = all[0].witnesses.clone();
+        roster(all, Schedule::Any)
+    });
+    let mut net = Net::new(8, before);
+    undecided(&mut net, cancel_the_first_of_two);
+    [5, 6].into_iter().for_each(|node| net.nodes[node].side = 0);
+    // The loser's producer answers first.
+    (2..6).for_each(|node| net.nodes[node].delay_ms = 50);
+    net.run(10_000);
+    net.reload(&after);
+    net.run(60_000);
+    let post = net.mesh(VICTIM).post();
+    assert!(post.number == 1 && post.is_in_office());
+    assert_gets_the_late_winner(&mut net, VICTIM);
 }
