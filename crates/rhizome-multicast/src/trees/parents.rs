@@ -267,12 +267,14 @@ impl Parents {
     fn route_via(&self, parent: Slot, stripe: usize, inputs: &Inputs<'_>) -> Option<Route> {
         match inputs.heard.get(parent)?.stripes[stripe] {
             Advertised::Offer { distance, hops } if hops < MAX_HOPS => {
-                let is_refused =
-                    (inputs.is_young || self.has_choice) && Some(parent) != inputs.producer;
-                let link =
-                    inputs.links.get(parent).filter(|link| !(link.is_suspect && is_refused))?;
+                // The way from the root itself is measured, whatever the root has done as a relay.
+                let link = inputs.links.get(parent)?;
+                let is_suspect = link.is_suspect && Some(parent) != inputs.producer;
+                if is_suspect && (inputs.is_young || self.has_choice) {
+                    return None;
+                }
                 let distance = link.extend(distance).saturating_add(self.corrections[parent]);
-                let distance = self.bounds.believe(distance, link.is_suspect);
+                let distance = self.bounds.believe(distance, is_suspect);
                 Some(Route { parent, distance, hops: hops + 1 })
             }
             _ => None,
