@@ -13,8 +13,8 @@ the claim. In draw 400397 the claim was true: a node that had restarted 0.4 s be
 
 **Test.** `a_stalled_block_has_twelve_peers_too` in `crates/rhizome-lab/tests/simulator/limits.rs`.
 The run of `whoever_takes_far_more_than_its_share_is_shed` and `a_polluter_that_moves_on_is_no_thirteenth_peer` once showed it too. It has ceased to by chance, and
-both tests now pass with no excuse. `no_hostile_neighbour_is_a_thirteenth_peer`, beside the first test, plays seeds until one shows it with a hostile peer.
-With its four polluters among 18 nodes, 3 of 21 seeds do. In `hostile-around-victim.toml`, of which an earlier test played one seed, 1 of 16 does.
+both tests now pass with no excuse. `no_hostile_neighbour_is_a_thirteenth_peer`, in `fuzz/seats.rs`, is expected to fail: a scripted neighbour claims the waiver.
+It used to play four polluters among 18 nodes, where 3 of 21 seeds showed the bug. At `2ce0388e` none of 64 did.
 `nor_does_a_framer` is expected to fail, on the first of 16 seeds that shows it. Any other breach still fails it.
 The fixes have `a_newcomer_gets_the_place_*` and `a_new_neighbour_is_no_thirteenth_*` in `fuzz/seats.rs`, and `showcase.toml` holds again.
 

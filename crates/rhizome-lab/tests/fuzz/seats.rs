@@ -230,6 +230,17 @@ fn a_new_neighbour_is_no_thirteenth_peer_until_its_other_neighbours_have_had_a_s
     assert!(star.is_served_if(13, &header, true));
 }
 
+/// Nobody can check the claim: see `journal/bugs/k09-more-than-twelve-peers.md`.
+#[test]
+#[should_panic(expected = "a liar is the thirteenth peer")]
+fn no_hostile_neighbour_is_a_thirteenth_peer() {
+    let mut star = Star::new();
+    let (header, _) = star.serve_twelve();
+    star.swap(3, 13);
+    star.run(4100);
+    assert!(!star.is_served_if(13, &header, true), "a liar is the thirteenth peer");
+}
+
 #[test]
 fn a_newcomer_gets_the_place_of_a_holder_that_exchanged_nothing() {
     let is_served = |has_exchanged: bool| {

@@ -151,20 +151,6 @@ fn a_stalled_block_has_twelve_peers_too() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "peers, hostile ones included")]
-fn no_hostile_neighbour_is_a_thirteenth_peer() {
-    let polluters = scenario(
-        r#"nodes = 18
-        blocks = 8
-        warmup_s = 8
-        block_sizes = [2000000]
-        group = [{ count = 4, hostile = "polluter" }]"#,
-    );
-    assert_no_breach_says("peers, hostile ones included", on_seeds_up_to(64, polluters));
-}
-
-#[test]
-#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
 #[should_panic(expected = "broke polite")]
 fn mixes_with_policers_and_shared_lines_are_polite() {
     assert_never_broken("polite", (9300001..=9300040).map(|seed| fault_mix(Edition::Third, seed)));
