@@ -9,8 +9,7 @@ use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::{Arithmetic, Edition, fault_mix};
 
 use crate::{
-    assert_never_broken, assert_no_breach_says, assert_no_complaint, on_many_seeds, on_seeds_up_to,
-    play, scenario,
+    assert_never_broken, assert_no_complaint, on_many_seeds, on_seeds_up_to, play, scenario,
 };
 
 fn file(name: &str) -> Scenario {
