@@ -101,7 +101,7 @@ The excuse in `long_attacks.rs` was then removed. The two runs that have [too ma
 ## Fast chains, stake, votes and the ledger
 
 A model that wrote none of these changes read every change to a test, checker rule or scenario since `2d855ab8`. It ran nothing.
-**No fault test had its limit, seed or load eased,** and no rule of the lab's checker lost a line.
+No rule of the lab's checker lost a line. No fault test in this first table had its limit, seed or load eased, but see [the later changes](#the-later-changes).
 
 | Test | Change | Verdict | Reason |
 |---|---|---|---|
@@ -110,10 +110,10 @@ A model that wrote none of these changes read every change to a test, checker ru
 | `nor_do_those_that_had_cancelled_either_block`, `a_name_whose_block_is_out_of_reach_*` | The heirs cancel the winner too. | As strict | They need heirs that have only a name. The old scene has its own test, though not with a restart. |
 | `examples/chain.py`, new | After two failures in four, it waits for each node's roster, and not for the decision. | The example was wrong; as strict | It read a roster before its own validator had put it. Loss and patience are the same, and the end still checks every roster and chain. |
 | The audit's `once` and `no_silent_gap` | After a failure, a restored backup's forgotten events come from the record of the disk that was copied. | The checks were wrong; as strict | A log may forget. Both logs must share 1,023 cursors in a row, the count must still run from 1, and a forgotten block that comes again is caught. |
-| `nor_does_a_framer` | This expected failure plays up to 16 seeds. | As strict on its old seed | On the other 15 it passes over any other breach. |
+| `nor_does_a_framer` | This expected failure plays up to 16 seeds. | As strict | Its first form passed over other breaches on the 15 new seeds. Now any fails it. |
 | `new_witnesses_that_had_fetched_*`, `one_silent_witness_of_six_*`, `witnesses_that_lose_their_disks_in_turn_*` | No longer expected to fail. | Stricter | Their bodies are the same. |
 | `nor_does_the_showcase` | Deleted. | Stricter | Its file is back among those that must break nothing. |
-| `the_block_after_fast_lines_have_fallen_to_the_slowest_*` | No longer expected to fail. | Stricter | The bug showed on about one seed in 25, so a pass alone proves no cure. |
+| `the_block_after_fast_lines_have_fallen_to_the_slowest_*` | No longer expected to fail. | Stricter | [Its entry](bugs/n05-block-after-a-change-of-lines-is-late.md) gives a cause, and only 74 ms of slack. |
 | `lateness_costs_traffic_*`, `a_penalty_grows_*`, `peers_that_offend_together_*` | Renamed, deleted, and moved to another offence. | By design | Withholding no longer ends a link. Six tests hold [the ledger's](ledger.md) rules. |
 | `quick_blocks_neither_replace_*` | Deleted. | **Weaker** | Quick blocks still must not forgive a withholder sooner, and no unit test says so. |
 | `a_suspect_keeps_the_one_stripe_*` | Now `a_suspect_is_no_first_hop`. | By design, and **weaker** | No test shows that a cleared suspect gets stripes again. |
@@ -127,3 +127,18 @@ A model that wrote none of these changes read every change to a test, checker ru
 
 **What the new checks let through.** No test holds a file of `scenarios/profiles/` to its `p99_ms`: they drop that line, or judge another limit.
 Without an aim, `votes` counts missing votes and does not break on them, though its three tests ask for none missing. A sender's first vote is outside the aim.
+
+### The later changes
+
+| Test | Change | Verdict | Reason |
+|---|---|---|---|
+| `a_majority_of_slow_relays_does_not_*` | It failed on seed 16. The change that was read moves that seed to the expected failure. | **Weaker; not accepted** | It is a fault test, it was not wrong, and the cause was not traced. The p99 is 2,959 ms. That seed has [broken before](bugs/n04-slow-relays-make-others-late.md), so the bug may be the old one. |
+| The audit's `votes_arrive`, new | After 9 of 94,530 votes were lost, it excuses those sent just after their addressee's restart. | **Weaker**, and stated | The promise was narrowed, and the node not changed: a new process cannot know what the old one took. The excuse is at most a round trip and 1.25 s. |
+| The audit's story `aside`, new | After a failure, only one producer publishes while the block waits, and the interval is halved. | The story was wrong; the checks are the same | The others' blocks pruned the unconfirmed one first. No story now has such a block beside several producers. |
+| `a_block_that_nobody_offers_*` | After a failure, it waits until the third node is ready too. | The test was wrong; as strict | A node has no vote until it has caught up, so the 503 was true. |
+| `a_small_mesh_delivers_every_block_of_each_profile`, new | After a failure, no other test of real processes runs beside it. | The setting was wrong; the checks are the same | Its cores were full for 99 % of the run, and the shaper was 806 ms late. Nine of twelve deliveries of 32 MiB were missing at the end, and no test asks whether they would have come. |
+| The roster mixes' absent witnesses | One witness leaves office first if none is spare. | Stricter | The case had ceased to arise. Its minimum count stands. |
+| `a_mesh_that_needs_longer_for_a_block_*` | This expected failure had stopped failing. It now fails on the cause, a limit below a tenth of the line. | As strict | The old bound stands behind that. |
+| `no_hostile_neighbour_is_a_thirteenth_peer` | This one too. A scripted neighbour replaces 64 seeds of polluters. | As strict | It needs no luck. It asks the opposite of `a_new_neighbour_is_no_thirteenth_*`, so it records a conflict of two promises. |
+| `a_large_block_that_is_put_again_*` | This one too. It plays 16 more seeds. | As strict | Its old seed comes first. It takes any breach of `on-time` for its bug. |
+| `so_does_a_follower_that_never_hears_*`, `roots_that_claim_*` | No longer expected to fail, and one more seed. | Stricter | A follower whose only pin holds the loser [can still be ready without the winner](bugs/ready-without-the-winner.md), and has an expected failure. |
