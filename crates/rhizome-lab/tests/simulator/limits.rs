@@ -169,7 +169,7 @@ fn an_honest_producer_is_not_refused_after_a_restart() {
 fn a_large_block_that_is_put_again_is_on_time_at_nodes_that_have_restarted() {
     let mut mix = fault_mix(Edition::Fourth, 91004713);
     mix.block_sizes.iter_mut().for_each(|size| *size = 1 << 20);
-    assert_never_broken("on-time", [mix]);
+    assert_never_broken("on-time", on_many_seeds(&[mix]));
 }
 
 #[test]
