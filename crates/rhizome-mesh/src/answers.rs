@@ -47,7 +47,10 @@ pub fn names(
     let name = |entry: &Entry| Name {
         height: entry.height(),
         hash: entry.header.hash(),
-        previous: if request.is_second_hand {
+        // Only a delivered block binds this node to give no receipts below it.
+        previous: if !entry.is_delivered {
+            entry.height().below()
+        } else if request.is_second_hand {
             table.proven_previous(entry)
         } else {
             table.promised_previous(entry)
@@ -59,7 +62,10 @@ pub fn names(
         Some(Name { height, hash, previous: height.below(), is_held: false })
     };
     let names = table.newest_first().filter_map(|entry| {
-        entry.is_delivered.then(|| name(entry)).or_else(|| rival(entry.height()))
+        // Polls list a node's own block before it is stored, and a node that inquires about that height needs its name.
+        let is_named =
+            entry.is_delivered || holds(entry) && entry.height() == *request.heights.end();
+        is_named.then(|| name(entry)).or_else(|| rival(entry.height()))
     });
     let mut names = names.peekable();
     let is_among_them =
