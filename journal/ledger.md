@@ -83,7 +83,7 @@ No link ended. The p99 there was 1,083 before and 1,093 to 1,153 on four later b
 | Short timeouts behind a shared ocean path of 500 Mbit/s | Twelve nodes received 1.40, 1.40 and 1.38 against 1.32, 1.41 and 1.31, as [patience](patience.md) had found before. A node with any narrow path now keeps the 60 ms. Five seeds of six then give 1.27 to 1.36. Seed 2 floods the path and receives 1.50, which we did not trace. |
 | A suspect as the parent of last resort, at a long distance | A moved stripe kept its routes through the old first hop, and mended at leisure. The second big block took 784, and 743 once such routes were refused. |
 | Taking a much shorter route at once | Nothing for the fast leader or the big block. It went when suspects' routes were refused, since a liar could use it. |
-| The weaker test for loops also after a lost route | 722 against 743, but it takes offers that may come from the subtree. Branch `ledger-lost-routes`. |
+| The weaker test for loops also after a lost route | 722 against 743, but it takes offers that may come from the subtree. [The patch](../prototypes/lost-routes.patch) is against `e2cc8e43`. |
 | Holding a raised distance for 200 ms, not 600 | 857 against 722. |
 | Lateness as a price, before any strike, and a strike from 0.15 | Sly withholders: 345 against 395. But 1,088 against 1,034 on uneven lines, and 782 against 722 for that big block. |
 

@@ -72,3 +72,8 @@ A liar could always claim no load, and what that wins was bounded already. "As b
 - Withholders keep their links. A poor honest member can so depend on one or two neighbours, and on slow lines those still shun it for taking most of a block.
 - An attacker with many times the honest seats gets the two slots by seat and the two for the needy. Only pins then help an honest member that is as poor.
 - Splitting a large stake does gain links, since a member has twelve whatever its stake.
+
+## The producer's window
+
+On one seed a poor producer's first copy left 150 ms late, probably because its window counted cheap neighbours. A third of the neighbours' stake now opens it too.
+That seed went from 316 ms to 286, with other changes. Three fresh seeds still have one miss, at 314, so the rule's own gain is not shown.

@@ -21,3 +21,6 @@ Give the producer neighbours on good lines. `good_nodes_among_a_majority_of_slow
 
 Since [shares](../shares.md), a relay with under 67 Mbit/s of downlink offers a quarter of its rate, and is dealt fewer stripes. Simulated, `lean` then holds on 8 seeds of 10, at 1.32 to 1.39.
 On one of the others, at 1.63, the producer penalises its good neighbours for taking too much, and releases all parity. So the test of `lean` is still expected to fail.
+
+**Seed 16 is late again at `3c136249`,** with a p99 of 2,959 ms, and was not traced. It held at `2ce0388e`, so a later rule of [the ledger](../ledger.md) may be the cause, or only the shifted draws.
+`a_majority_of_slow_relays_does_not_make_the_others_late` is now expected to fail on that seed. It still guards the seeds before it, and no longer seed 17.

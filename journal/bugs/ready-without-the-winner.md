@@ -41,3 +41,8 @@ Found by reading: an excuse covered a pin's votes as of any time before the surv
 A node that goes by its pins learns names only from them. If it refuses the loser, and half of its pins have stored that loser or refuse the winner, their votes make it ready without the winner.
 It fetches the winner after the next poll if another pin has it, and otherwise not until it hears the header. `a_follower_gets_the_winner_although_its_only_pin_holds_the_loser` is expected to fail.
 Waiting for whatever one pin names would let that pin keep the node unready. The cure is probably for a pin to survey its witnesses in turn, and pass on the name that most hold.
+
+## A fault of the fix
+
+A vote is excused only if its member names the refused block, and a producer named its own only once that was delivered. So a relay that needed a slow producer's vote was unready after a cancel,
+which `consensus::a_cancelled_block_stops_coming` showed. The producer now names such a block to a request that ends at its height. Excusing only its earlier votes, with no name, did not pass that test.
