@@ -22,8 +22,6 @@ const TOO_COSTLY: &[Behaviour] = &[
     Behaviour::Pecker,
     Behaviour::Herald,
 ];
-/// It has a test of its own, which is expected to fail.
-const FRAMER: &str = "framer";
 
 const FILES: &[(&str, &str)] = &[
     ("hostile-around-producer", include_str!("../../../../scenarios/hostile-around-producer.toml")),
@@ -53,24 +51,8 @@ fn breaches_by(attacker: &str, seed: u64) -> Vec<String> {
 fn no_kind_of_attacker_does_harm_in_the_long_run() {
     let attacks =
         Behaviour::all().filter(|it| *it != Behaviour::Observer && !TOO_COSTLY.contains(it));
-    let kinds: Vec<_> =
-        attacks.map(|attack| attack.to_string()).filter(|name| name != FRAMER).collect();
+    let kinds: Vec<_> = attacks.map(|attack| attack.to_string()).collect();
     assert_none_breaks(kinds, |name| breaches_by(name, Scenario::default().seed));
-}
-
-/// Its own blocks stall, and get a thirteenth peer on many seeds: `journal/bugs/k09-more-than-twelve-peers.md`.
-#[test]
-#[ignore = "takes minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "the limit on peers is broken")]
-fn nor_does_a_framer() {
-    let first = Scenario::default().seed;
-    for seed in first..first + 16 {
-        let breaches = breaches_by(FRAMER, seed).into_iter();
-        let (peers, others): (Vec<_>, Vec<_>) =
-            breaches.partition(|breach| breach.starts_with("neighbours:"));
-        assert!(others.is_empty(), "{others:#?}");
-        assert!(peers.is_empty(), "the limit on peers is broken: {peers:#?}");
-    }
 }
 
 #[test]
