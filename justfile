@@ -29,7 +29,7 @@ lint-python:
 ci:
     .ci/run
 
-# Play the benchmarks, and write their figures into docs/benchmarks.md and the README (needs root and Python 3.11)
+# Play the benchmarks, and write their figures into docs/testing.md and the README (needs root and Python 3.11)
 benchmarks *args:
     cargo build --release --locked
     cd baselines && cargo build --release --locked

@@ -49,10 +49,10 @@ mount --rbind /dev "$ROOT/dev"; mount -t proc proc "$ROOT/proc"; mount -t tmpfs 
 inside() { chroot "$ROOT" bash -ec "cd /run; sudo() { \"\$@\"; }; $1"; }
 if [ -n "$PACKAGE" ]; then
     cp "$PACKAGE" "$ROOT/run/rhizome.deb"; step package inside 'dpkg -i rhizome.deb; id rhizome; ls /usr/share/rhizome/{alerts.yml,grafana.json,raise-buffers.sh}'
-    step keys inside "$(written 'rhizome keygen --out' | grep -v 'Not with the package')"
+    step keys inside "$(written 'rhizome keygen --out /etc' | grep -v 'Not with the package')"
 else
     mkdir -p "$ROOT/run/target/release"; cp "$WORK/bin/rhizome" "$ROOT/run/target/release/"; cp "$REPOSITORY/deploy/rhizome.service" "$ROOT/etc/systemd/system/"
-    step keys inside "$(written 'rhizome keygen --out')"
+    step keys inside "$(written 'rhizome keygen --out /etc')"
 fi
 ip address add 192.0.2.1/32 dev lo
 inside 'rhizome keygen --out other.key --address 192.0.2.2:7400 --producer > other.toml' 2> /dev/null

@@ -66,7 +66,7 @@ def confirms_past(net, island, nodes, members):
 
 
 def refound(net, above, beside=0):
-    """The override, as docs/validators.md has it. Every running node gets the file."""
+    """The override, as docs/operating.md has it. Every running node gets the file."""
     net.cli("roster", "refound", "--roster", f"{net.dir}/net/roster.toml", "--above", str(above), "--api", f"{net.host(beside)}:{PORT}")
     net.head, *members = open(f"{net.dir}/net/roster.toml").read().split("[[member]]")
     net.roster(members)

@@ -64,7 +64,7 @@ def newcomers_on_an_island() -> bool:
     time.sleep(15)
     was_wrong = is_denied(net, 5, 3) or any(map(net.is_ready, newcomers))
     net.heal()
-    # They join as docs/validators.md says: without stake, until they have caught up.
+    # They join as docs/operating.md says: without stake, until they have caught up.
     net.roster(announced)
     assert until(60, lambda: all(map(net.is_ready, newcomers)))
     net.roster(grown)
@@ -123,8 +123,8 @@ def upgrade_beside_a_lost_block() -> bool:
 
 @case
 def page_on_validators() -> bool:
-    """Runs the commands of docs/validators.md as they are written."""
-    page = (Path(__file__).parent.parent / "docs/validators.md").read_text()
+    """Runs the commands under "Change the validators" in docs/operating.md as they are written."""
+    page = (Path(__file__).parent.parent / "docs/operating.md").read_text().split("\n## Change the validators\n")[1].split("\n## ")[0]
     script = 'rhizome() { "$RHIZOME" "$@"; }\n' + "".join(re.findall(r"(?s)```sh\n(.*?)```", page))
     command = ["unshare", "--pid", "--fork", "--kill-child", "timeout", "240", "bash", "-ec", script.replace("rhizome run", '"$RHIZOME" run')]
     return subprocess.run(command, env=os.environ | {"RHIZOME": Net.binary}, check=False).returncode != 0

@@ -1,13 +1,13 @@
 # The journal
 
 One file for each design decision. An entry opens with its conclusion, and then gives the problem, what was tried, what it measured and what we got wrong.
-Figures are those of the code at the time. [The benchmarks](../docs/benchmarks.md) have the current ones, and [the rules](../docs/rules.md) say what the code
-does today. Read [spreading](spreading.md) first.
+Figures are those of the code at the time. [The benchmarks](../docs/testing.md#benchmarks) have the current ones, and each module's comments say what the code
+does today. A number such as V8 names one of [the rules](rules.md). Read [spreading](spreading.md) first.
 
 An entry is **current** if its decision stands, and **partly superseded** if a later entry has replaced some of it. Its top then says which part.
 It is **history** if it only records how we got here.
 
-[The glossary](../docs/glossary.md) explains the words. Older entries have some of their own: a *lane* is a stripe, a *root* a first hop, an *order* a request or a
+[The architecture](../docs/architecture.md) explains the words. Older entries have some of their own: a *lane* is a stripe, a *root* a first hop, an *order* a request or a
 subscription, a *status* is feedback, *spares* are parity and a *margin* is redundancy. The files that they name may have moved.
 
 [The bugs](bugs/README.md) have an index of their own.
@@ -59,6 +59,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [The producer's window](producer-window.md) | partly superseded | [overload](overload.md) |
 | [Overload](overload.md) | current | |
 | [Shares: holding a rate beside another flow](shares.md) | current | |
+| [Congestion control as a whole](congestion-rules.md) | history | |
 
 ## How is a piece made and checked?
 
@@ -89,6 +90,8 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [The position](position.md) | partly superseded | [the watermark](watermark.md) |
 | [The window](window.md) | history | [the position](position.md), [the watermark](watermark.md) |
 | [A ledger for each neighbour](ledger.md) | current | |
+| [A bound on all that a peer can cause](bounds.md) | current | |
+| [The attacks, and what they cost](attacks.md) | history | |
 
 ## When is a block safe?
 
@@ -146,6 +149,8 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Hosts](hosts.md) | current | |
 | [Fewer mechanisms](fewer-mechanisms.md) | partly superseded | [one rule for a timeout](timeouts.md) |
 | [Small rules](small-rules.md) | current | |
+| [The numbered rules](rules.md) | history | |
+| [All that a node remembers](recovery.md) | history | |
 
 ## How do we measure?
 
@@ -174,6 +179,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | Entry | Status | Later entries |
 |---|---|---|
 | [Benchmarks before 0.2.0](benchmarks.md) | history | |
+| [Benchmarks from 0.2.0 until 0.4.0](benchmarks-0.3.md) | history | |
 | [Runs on many machines](machines.md) | history | [on crowded machines](crowding.md) |
 | [3,000 real nodes at full size](three-thousand.md) | history | |
 | [The audits](audits.md) | history | |

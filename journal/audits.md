@@ -1,6 +1,6 @@
 # The audits
 
-> **History.** [The audit's page](../docs/audit.md) has the result for today's code.
+> **History.** [The audit's page](../audit/README.md#results) has the result for today's code.
 
 **A second checker, with a network and a client of its own, found false gaps, a collapse when short of CPU and other faults that the lab had passed.** This
 entry lists what each audit found, and every rule or test that was changed afterwards. The newest comes first.
@@ -32,7 +32,7 @@ These stories assumed what the epochs changed:
 
 ## The audits of 0.3.0
 
-All had real processes on one machine. The history of [the audit's page](../docs/audit.md) has their full tables.
+All had real processes on one machine. The history of [the audit's page](../audit/README.md#results) has their full tables.
 
 | Commit | What ran | What broke |
 |---|---|---|
@@ -221,7 +221,7 @@ Four a machine is an easier test, not a replacement as strict, so those three fa
 
 ### Unmet
 
-These were found by reading. [threats.md](../docs/threats.md#what-is-not-defended) lists the attacks that are not defended.
+These were found by reading. [security.md](../docs/security.md#what-is-not-defended) lists the attacks that are not defended.
 
 - **A confirmation can rest on one copy.** A producer with one neighbour left settles for that after 1.5 s, in a partition too. This is by design.
 - **`/readyz` can say 200 while a block is missing:** one that has failed twice, or has come at under ten pieces a second for 18 s (at 300 Mbit/s).
@@ -254,7 +254,7 @@ So was the framing of an honest root, which the second found by reading.
 
 The second auditor read these fixes, and as an attacker the receipts, the window and pruning, spares and restoring, the codec's
 decoding and mixing (not its kernels), jobs on the packet thread, lags and the lookout. That showed no way to lose a confirmed
-block or to deliver wrong bytes, beyond those in [threats.md](../docs/threats.md). Two things are looser than they sound. Any three failed
+block or to deliver wrong bytes, beyond those in [the list of attacks](attacks.md). Two things are looser than they sound. Any three failed
 tries end the belief in an offer, so a gap and its 410 can come for a block that still arrives. And a receipt for an old block
 is given without reading its file again.
 
@@ -273,7 +273,7 @@ is given without reading its file again.
 
 ### How the lab reads the promises
 
-The readings in [lab.md](../docs/lab.md#how-the-checker-reads-the-promises) are fair, and those of the clock, the grace, `once`
+The readings in [testing.md](../docs/testing.md#how-a-run-is-judged) are fair, and those of the clock, the grace, `once`
 and `lean` are stricter than they need be. These are lenient:
 
 - A link that works one way only is no path, so nothing is owed across it.
@@ -347,7 +347,7 @@ kernels, the link, the overlay and the checker were only searched, not read. Fro
 - The header had changed since 0.1.0, but the protocol's version and the data directory's format had not. So an old
   node would have been let in, and an old directory's headers ignored without a word. Both are now refused, with tests.
 - The lock files of `fuzz/` and `baselines/` were stale. CI now notices that, though it builds neither.
-- The project's words were explained nowhere, and the journal had no index. See [the glossary](../docs/glossary.md).
+- The project's words were explained nowhere, and the journal had no index. See [the architecture](../docs/architecture.md).
 - Catch-up, headers and neighbours each had a file that did several jobs. There were two limiters for rates of events,
   two translations of a node's settings, and two methods of `Suite` that only the lab calls.
 - With spares, `lean` broke in simulated meshes of 8 and 16 nodes at `2797086`, at 1.41 to 1.45. Their share now follows the loss.

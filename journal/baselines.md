@@ -5,7 +5,7 @@ p99 in every run, but Kadcast as a plain tree received fewer bytes.
 
 A comparison with a badly set-up rival says nothing. So we gave gossipsub and Kadcast the
 same links as Rhizome and then worked for their side. Commonware's shards came later, and
-are [at the end](#commonwares-shards). [docs/benchmarks.md](../docs/benchmarks.md) has the current figures.
+are [at the end](#commonwares-shards). [docs/testing.md](../docs/testing.md#benchmarks) has the current figures.
 
 ## Getting TCP through the same links
 

@@ -3,7 +3,7 @@
 **Four things that a node remembered between blocks had nothing to correct them, or nothing quick.** Each now expires or is tested again.
 
 We listed all that a node remembers between blocks, outside congestion control, and asked of each entry what would correct it if it were wrong.
-[The list](../docs/recovery.md) had four with no answer, or a slow one. All four were found by reading, and each has a scripted test. None is known to have made a block late.
+[The list](recovery.md) had four with no answer, or a slow one. All four were found by reading, and each has a scripted test. None is known to have made a block late.
 
 | Belief | What could happen | Now |
 |---|---|---|

@@ -1,11 +1,11 @@
 # Benchmarks before 0.2.0
 
-> **History.** Superseded by [the current benchmarks](../docs/benchmarks.md).
+> **History.** Superseded by [the current benchmarks](../docs/testing.md#benchmarks).
 
 **Before 0.2.0, the simulated p99 at 3,000 nodes met the aim of 0.7 s from three cities, and missed it by 96 ms from Sydney.**
 
 These were taken by hand at the commits that they name, mostly with nodes that were told their rates.
-[docs/benchmarks.md](../docs/benchmarks.md) has the current figures.
+[docs/testing.md](../docs/testing.md#benchmarks) has the current figures.
 
 Unless a row says otherwise: one 8 MiB block every 2 s, 300 Mbit/s up and down, MTU 1,500, and 30 % loss
 on every link in each direction. Times run from the start of the publish call until a client of the
@@ -13,7 +13,7 @@ receiving node sees the synced delivery. Every run that was made for a table is 
 
 Delays are measured round trips between 47 cities (WonderNetwork's pings of July 2020), weighted by where
 Ethereum's nodes are. We may not redistribute that matrix; `rtt.csv` below stands for it, and
-[the lab](../docs/lab.md) gives the format. Without `--cities` the commands use the built-in map.
+[the lab](../docs/testing.md) gives the format. Without `--cities` the commands use the built-in map.
 
 *Limit* is the physical limit of the p99. *Received* and *Sent* are the median node's IP bytes over the
 blocks' size. *Mixed* is the share of relayed pieces that were mixed before their generation was decoded.

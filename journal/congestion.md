@@ -7,7 +7,7 @@
 each path, and takes the loss between blocks for the random loss.
 
 Until this work every operator had to give the true rate of a line that nobody shared. A node that was told too much took
-its own drops for random loss and sent more. [The description](../docs/congestion.md) says how it works now, and the code is
+its own drops for random loss and sent more. [The description](../docs/architecture.md#congestion-control) says how it works now, and the code is
 `mesh/congestion/`. Figures are simulated unless they say otherwise, with 8 MiB blocks, the first one counted, and mostly one
 seed, so differences under about 5 % mean nothing.
 

@@ -52,7 +52,7 @@ The seven cases of the review are files in `scenarios/internet`. With 0.2.0's co
 
 ## After the round's cures
 
-[The limits of recovery](../docs/recovery.md#limits) have the tally of draws 100001 to 105000 at `6d0754d`. `recovers` broke on 100540, 100806, 101376, 101681, 102476 and 102483.
+[The limits of recovery](recovery.md#limits) have the tally of draws 100001 to 105000 at `6d0754d`. `recovers` broke on 100540, 100806, 101376, 101681, 102476 and 102483.
 `on-time` broke inside the envelope on 100036, 101449, 102333 and 103211, among others. The limit of twelve broke on the target's seeds 903 from Singapore and 904 from Sydney.
 
 Real processes on one machine, three runs each, p99 in ms. 0.2.0's runs were on another machine of the same kind and not in turns, so a tenth means nothing.
@@ -80,7 +80,7 @@ Of 4,800 fresh fault mixes 27 broke a promise: `by-hash` twice, by 18 and 112 ms
 
 ## After the second round of cures
 
-[The limits of recovery](../docs/recovery.md#limits) now have draws 400001 to 405000 at `ac2dcb1`. At `6d0754d` the tally was 6 of 5,000 for `recovers`, and 18 of 1,977
+[The limits of recovery](recovery.md#limits) now have draws 400001 to 405000 at `ac2dcb1`. At `6d0754d` the tally was 6 of 5,000 for `recovers`, and 18 of 1,977
 for `on-time` inside the envelope. That tally also had `lean` judged in 3,146 draws, and this one in 1,385, with the same checker of `lean`. The difference is not explained.
 
 | Promise | Draws | What is known |

@@ -2,7 +2,7 @@
 
 **Conclusion.** One weighted set of witnesses is in office at a time, and it changes as in Vertical Paxos: a quorum of the old ones stop, and each new one copies
 from those. That removed the wrong answers around changes of the roster as a kind. It costs availability, which [the last section](#costs) counts.
-[The witnesses' page](../docs/witnesses.md) has today's rules.
+[The witnesses' page](../docs/guarantees.md#confirmed-blocks) has today's rules.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 A node records its state, its decisions and each generation's way in a ring of 4 MiB, and `rhizome explain` holds a late block's state against
 healthy blocks, other nodes and the design's envelope. On the behaviour of 0.2.0 it points at the causes of six failures that had taken an hour of
 work with a patched binary, by one comparison for all of them. The recorder takes 0.3 % of a node's CPU and at most 9 MiB, and the p99 did not move.
-[The guide](../docs/explain.md) says how to read the output.
+[The guide](../docs/operating.md#find-out-why-a-block-was-late) says how to read the output.
 
 ## The problem
 

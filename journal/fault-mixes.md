@@ -236,7 +236,7 @@ At `0c5d4e1`, 20 of the mixes 2001 to 3000 broke something, and none gave a fals
 | 1 | `up-to-date` | In 2422 all six disks are lost together, and a node then denies a block. No node could know better. |
 
 After the fixes of T6 to T10, 11 of the mixes 5001 to 6000 broke something, and none gave a false 410 or gap. Four were the short moments of unreadiness above.
-Four were late, all with two producers, and were not traced. In 5152, 5774 and 5853 a node denied a block or was ready without it: in each, at least three of five or six members had lost their disks or had old ones, which is [beyond any quorum](../docs/readiness.md#what-cannot-be-had).
+Four were late, all with two producers, and were not traced. In 5152, 5774 and 5853 a node denied a block or was ready without it: in each, at least three of five or six members had lost their disks or had old ones, which is [beyond any quorum](../docs/guarantees.md#limits-of-the-design).
 
 At `650212e`, 80 of the 5,000 fresh mixes from 9600000 broke something, and none gave a false 410 or gap:
 

@@ -31,7 +31,7 @@ So a reload and `config check` refuse it with the line too, unless that is a ref
 
 - Weights are sums of 63-bit stakes. JSON carries them exactly. Prometheus has floats, in which four of six large equal stakes look like a quorum, so `rhizome_quorum_up` has the exact comparison.
 - Absent witnesses do not explain every stop of 201s: a witness with a full disk answers, and is in office. So a producer also reports for how long none of its blocks has been confirmed.
-- Writing docs/validators.md showed that stakes could be set only by editing entries with lines of several kilobytes. `roster stake`, `roster remove` and `admit --stake` came from that.
+- Writing the steps for changing the validators showed that stakes could be set only by editing entries with lines of several kilobytes. `roster stake`, `roster remove` and `admit --stake` came from that.
 
 ## Checked
 

@@ -1,7 +1,7 @@
 # A whole chain over HTTP
 
 A trial from Python found that a chain which is not in Rust could publish and read, and little else. It could not try or change the roster, sync past the window,
-propose without waiting for receipts, or see a block's producer or any evidence. `Transport` could do all of that. [docs/node.md](../docs/node.md) has the routes.
+propose without waiting for receipts, or see a block's producer or any evidence. `Transport` could do all of that. [docs/embedding.md](../docs/embedding.md#http-api) has the routes.
 
 ## Where a roster that was put is kept
 

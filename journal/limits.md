@@ -4,7 +4,7 @@
 
 **Probe, cut, undo, lapse.** A limit is cut only to what the bottleneck has just carried, the cut is undone if the loss does not fall with
 the rate, and a limit that nothing confirms rises by itself. This supersedes the rule, the baseline and the probe of [congestion](congestion.md).
-[The description](../docs/congestion.md) says how it works. [A later entry](measured-limits.md) amends the cut, the lapse and the trains, and has newer figures.
+[The description](../docs/architecture.md#congestion-control) says how it works. [A later entry](measured-limits.md) amends the cut, the lapse and the trains, and has newer figures.
 
 Figures are simulated unless they say otherwise: 12 to 40 nodes, blocks of 8 MiB, and three or four seeds, so under 5 % means nothing.
 A pair such as 520 / 1,970 is the p99 in ms of the median block and of the worst. Most options were measured on the draft of their hour.

@@ -9,7 +9,7 @@ Those machines held four relays each. With six, 300 nodes broke `on-time`, and o
 and those failures stand. **3,000 nodes were run at full size only [later](three-thousand.md)**: at four
 to a machine they need about 750 machines of four cores, which is more than we could have.
 
-Every run that was made, newest first. [docs/machines.md](../docs/machines.md) says how to make one.
+Every run that was made, newest first. [docs/testing.md](../docs/testing.md#runs-on-many-machines) says how to make one.
 
 All figures here are from **many machines**: virtual machines with AMD EPYC cores (with IFMA), joined by
 tunnels that run on those same cores, at an MTU of 1,500. The network drops each packet independently,
@@ -38,7 +38,7 @@ IP bytes over the blocks' size, and "CPU" is its process's time for a block.
 
 ## 3,013 nodes as a scale model, at `7b346cf`
 
-123 machines of eight cores held the relays, five the hostile nodes, and one of two cores the producer. [The benchmarks](../docs/benchmarks.md#many-machines) have the times.
+123 machines of eight cores held the relays, five the hostile nodes, and one of two cores the producer. [The benchmarks](../docs/testing.md#many-machines) have the times.
 
 | Nodes | On a machine | Run | Sent | CPU, ms | Busy, % | Stolen, % | Cut-offs | Also |
 |---|--:|---|--:|--:|---|---|--:|---|

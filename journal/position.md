@@ -11,7 +11,7 @@ crowd of producers, a frontier, a credit for each producer, a watermark for each
 mesh carry them. A few duds turned everybody's trees towards the wrong producers. A third of the producers moved the present.
 
 The guesses all stood in for one number that every validator already has. So the host now gives it, and they are deleted.
-[The guide](../docs/position.md) says what a user sees. All figures here are simulated, one seed each, at 30 % loss. Those from before are the review's.
+[The guide](../docs/embedding.md#several-producers) says what a user sees. All figures here are simulated, one seed each, at 30 % loss. Those from before are the review's.
 
 | Scenario | p99 before, ms | Now |
 |---|--:|--:|

@@ -1,6 +1,6 @@
 # Predicting from the rules
 
-**[The rules](../docs/rules.md) alone predicted 6 of 10 situations in every detail for one reader, and 5 of 10 for [a second](#a-second-reader).** In seven of the nine misses
+**[The rules](rules.md) alone predicted 6 of 10 situations in every detail for one reader, and 5 of 10 for [a second](#a-second-reader).** In seven of the nine misses
 the page was wrong or had left something out, and it is now mended. The other two were misreadings. No miss showed a fault in the node.
 But one of the second reader's runs [broke `stable` and `arrives`](#a-slow-node-finishes-nothing-for-half-a-minute) at a slow node.
 

@@ -30,7 +30,7 @@ So requests try each listed address that the host has. A hidden member lists non
 
 ## Offload
 
-Each link sends a segmented test, and uses offload once that is acknowledged. A single probe of the same size is the control. [The format](../docs/protocol-link.md#paths) has the rules.
+Each link sends a segmented test, and uses offload once that is acknowledged. A single probe of the same size is the control. [The format](../docs/protocol.md#paths) has the rules.
 
 | Other options | Why not |
 |---|---|

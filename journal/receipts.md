@@ -1,7 +1,7 @@
 # When a block is safe
 
 **A publish is confirmed only once other nodes have synced the block and sent receipts for its hash.** Spreading does not wait for that.
-The two neighbours of this entry [proved too few](bugs/p01-two-confirmations-at-one-height.md), and a quorum of [witnesses](../docs/witnesses.md) is now needed as well. [Epochs](epochs.md) say who those are.
+The two neighbours of this entry [proved too few](bugs/p01-two-confirmations-at-one-height.md), and a quorum of [witnesses](../docs/guarantees.md#confirmed-blocks) is now needed as well. [Epochs](epochs.md) say who those are.
 
 A 201 used to mean that the producer's own disk had the block. The audit destroyed that disk just after the answer, and
 the block was gone: a whole copy takes about half a second to get out, and for ever if the producer is cut off. What was

@@ -4,7 +4,7 @@ A reader who wrote none of the changes compared each test, test world and checke
 They come from reading. Only the tests that this reading added or restored were run.
 
 **No easing was found that hides a loss or a wrong answer.** Those marked *weaker* are about time, or about going on at all.
-*By design* means that [the witnesses' rules](../docs/witnesses.md) changed what is right, and the test holds the new rule as tightly.
+*By design* means that [the witnesses' rules](../docs/guarantees.md#confirmed-blocks) changed what is right, and the test holds the new rule as tightly.
 
 | Test | Change | Verdict | Reason |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # Shares: holding a rate beside another flow
 
 **Beside a flow that keeps a queue full, a cut cures nothing and a run of packets gets one through.** So a node that sees such a *rival* keeps its rate and sends packets singly.
-This amends [limits](limits.md) and [what moves a limit](measured-limits.md). [The description](../docs/congestion.md#beside-another-flow) has the rules.
+This amends [limits](limits.md) and [what moves a limit](measured-limits.md). [The description](congestion-rules.md#beside-another-flow) has the rules.
 
 All figures are simulated, with blocks of 8 MiB. Times are the p99 in ms. Other parts changed between the columns too, and nothing was run on real processes.
 

@@ -1,7 +1,7 @@
 # A remote signer
 
 One secret in a file gave the signing key, the link key and the trapdoor, in the process that faces the network. A validator with stake would not run that, and a change of key needed a second node.
-[docs/signer.md](../docs/signer.md) has the result.
+[docs/operating.md](../docs/operating.md#a-remote-signer) has the result.
 
 ## Which key leaves
 

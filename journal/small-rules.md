@@ -2,7 +2,7 @@
 
 **A first sweep of sixteen small rules kept them all.** [A second](#the-second-sweep), of 73 parts, deleted twelve, four of them from the first list.
 
-Writing [the page of rules](../docs/rules.md) showed which had no promise or measurement of their own. Most cost a little when
+Writing [the page of rules](rules.md) showed which had no promise or measurement of their own. Most cost a little when
 removed, and four numbers seem free to go, but their removal was not shown to be safe. All figures are simulated, without payloads.
 
 ## The method

@@ -9,7 +9,7 @@ All figures here are simulated, at 300 Mbit/s and 30 % loss on the measured citi
 and a producer in Frankfurt unless another is named. Runs were short (1 to 4 blocks), and the p99 of
 one such run moves by about 40 ms with the seed, so smaller differences mean nothing. They were taken
 while the rest of the code was changing; compare only within a table.
-[docs/benchmarks.md](../docs/benchmarks.md) has the figures of the finished code.
+[docs/testing.md](../docs/testing.md#benchmarks) has the figures of the finished code.
 
 ## The problem
 

@@ -9,7 +9,7 @@ Blocks must cross links that lose 30 % of their packets each way. TCP and QUIC r
 congestion, and a stream makes every later byte wait for an earlier one. With network coding no packet
 matters in itself, so we need much less than they offer: packets that are authentic and private, a good
 figure for loss so that the sender knows how much to add, and a brake that does not look at loss. That
-is `rhizome-link`. Its format is in [docs/protocol-link.md](../docs/protocol-link.md).
+is `rhizome-link`. Its format is in [docs/protocol.md](../docs/protocol.md#the-link).
 
 Unless marked otherwise, figures here are simulated: the real endpoints in virtual time, with 300 Mbit/s
 pipes and 25 ms queues. `cargo test -p rhizome-link --test link -- --nocapture` prints those for the

@@ -27,7 +27,7 @@ The price is a second UDP port, a link for each peer, and traffic that the mesh'
 ## Votes on the node's port
 
 A trial with a real engine showed what that price was. A commit with three votes did not fit in 1,174 bytes, so a restarted validator never caught up. A chain over HTTP
-had no votes at all, and a hidden validator could not use them. [The manual](../docs/votes.md) has the design and its figures. Every option but the chosen ones was argued, and not built.
+had no votes at all, and a hidden validator could not use them. [The manual](../docs/embedding.md#votes-and-other-messages) has the design and its figures. Every option but the chosen ones was argued, and not built.
 
 | Question | Chosen | Not chosen |
 |---|---|---|

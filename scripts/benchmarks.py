@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plays the benchmarks, and writes their figures into docs/benchmarks.md and README.md.
+"""Plays the benchmarks, and writes their figures into docs/testing.md and README.md.
 
     just benchmarks --cities rtt.csv            # builds, plays and writes: 75 minutes on eight cores
 
@@ -8,7 +8,7 @@ To share the runs among machines that do nothing else:
     scripts/benchmarks.py --cities rtt.csv --part 3/10 > part-3.jsonl      # on each
     scripts/benchmarks.py --write part-*.jsonl
 
-A result is a line of JSON, and those behind the pages are kept in docs/benchmarks.jsonl. A run that
+A result is a line of JSON, and those behind the pages are kept in scripts/benchmarks.jsonl. A run that
 failed or is missing shows as such in its table. The section `rivals` needs root.
 """
 
@@ -303,10 +303,10 @@ def write(results):
         "headline": headline(results),
         "strongest-rival": strongest_rival(results),
     }
-    for page in (ROOT / "docs/benchmarks.md", ROOT / "README.md"):
+    for page in (ROOT / "docs/testing.md", ROOT / "README.md"):
         fill = lambda found: f"<!-- {found[1]} -->\n{parts[found[1]]}\n<!-- end -->"
         page.write_text(re.sub(r"<!-- ([\w-]+) -->\n.*?<!-- end -->", fill, page.read_text(), flags=re.DOTALL))
-    (ROOT / "docs/benchmarks.jsonl").write_text("".join(json.dumps(result) + "\n" for result in results.all))
+    (ROOT / "scripts/benchmarks.jsonl").write_text("".join(json.dumps(result) + "\n" for result in results.all))
     print(parts["origin"], file=sys.stderr)
 
 

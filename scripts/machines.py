@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Lays out, plays and sums up a run on many Linux machines. See docs/machines.md.
+"""Lays out, plays and sums up a run on many Linux machines. See docs/testing.md.
 
 It never talks to another machine. The plan says what happens when, and each machine plays its part.
 """

@@ -1,6 +1,60 @@
 # The bugs
 
-One file for each bug that was found in `767bc62` or since: how it showed, its cause, the fix, the test and what the fix cost. [The README](../../README.md#known-issues) sorts the open ones by harm.
+One file for each bug that was found in `767bc62` or since: how it showed, its cause, the fix, the test and what the fix cost.
+
+## Known issues
+
+These are the open and partly fixed bugs, worst first. None loses a block or denies a confirmed one.
+
+### Wrong answers
+
+| What you see | What to do |
+|---|---|
+| A hidden member or follower that has refused the loser at a height [can be ready without the winner](ready-without-the-winner.md), if half of its pins hold that loser or refuse the winner. | Ask for the winner by hash. |
+| After a producer has lost its disk, [a height that had no 201 can get a second block](p01-unconfirmed-height-signed-again.md). At most one is confirmed, and nodes say `disputed`. | Put the same bytes until you have a 201 or a 409. |
+
+### Blocks that do not come, or come slowly
+
+| What you see | What to do |
+|---|---|
+| Above about ten blocks a second, [a far node that was away for nearly the whole window](v05-fast-chain-outruns-catch-up.md) gets a `gap` for the oldest blocks. | Raise `retain_blocks` by the blocks of 3 s. |
+| Behind a single sentry, [8 MiB blocks can be late](lone-sentry-falls-behind.md), mostly if they come more often than every 2 s. | Give a hidden producer more sentries. |
+| A hidden member [gets a block late if all its sentries restart within 1.5 s](restarted-sentry-is-noticed-late.md). | Restart them 2 s apart. |
+| A node whose round trips all take over a second [gets no blocks](no-link-at-a-round-trip-of-a-second.md), and says that it is not ready. | Give it a better line. |
+| A producer [gets no 201, and signs nothing after a start, if a third of its witnesses are behind closed NATs and share no neighbour with it](t22-closed-nats-stop-confirmations.md). | Forward their ports, or list `witnesses`. |
+| With two producers, [a node that is far behind may never learn the position](t17-node-never-learns-the-position.md): one of the two after a window away, or a follower after one has retired. It says that it is not ready. | Give it a true position, or delete the retired entry. |
+| Among several trusted producers, [a node that alone is given a stale position](r02-stale-position-is-ready.md) stays behind, and says that it is not ready. | Give it a true position or none, or give the producers one. |
+| A sparse chain [says `busy` if its hosts name few of the heights that have blocks](x02-unnamed-blocks-compete-for-places.md), and a node that was away may lack some. | Give every such height as a position. |
+| If over 127 producers have a `last_height`, [a handover](x01-changing-producers-stops-the-chain.md) may stop nodes that have no position. | Delete the retired entries first. |
+| [A member that syncs from genesis](u10-sync-from-genesis.md) gets no link from just any member of a large roster. | Take its pins from `Pin::likeliest`. |
+| `catch-up`: [many empty nodes beside few holders](c03-catch-up-from-few-holders.md) may take over 60 s on busy machines, or while the only holder goes on producing. | Restart few empty nodes at a time. |
+| `by-hash`: a far block may take over 3 s [if it is large](far-large-block-is-late-by-hash.md), [beside hostile members](c21-false-offers-hide-a-holder.md), or [for a follower that asks for over twelve](o08-follower-denies-a-block.md). So may any block [amid some 500 requests for absent hashes](f04-absent-hashes-delay-a-block.md). | Ask again after a 503, or pin a node that keeps old blocks. |
+| A large block that is put again [may be late at nodes that have just restarted](k11-producer-is-refused-after-a-restart.md). | Nothing: it comes by catch-up. |
+| Relays that are given no position [stop at their horizon while too few producers are up](e01-relays-stall-without-keepers.md): one of two is too few. | Give them the position or a clock, or widen the horizon. |
+
+### Attacks
+
+| What you see | What to do |
+|---|---|
+| `cut-off`: [bad pieces that are never used can go unseen](m11-bad-pieces-go-unseen.md), and [a crash can give a polluter another batch](crash-before-a-ban-is-synced.md). | Nothing. None is used or passed on. |
+| A member beside the producer that sends undecodable pieces, or several that lie about everything, [add about 200 ms to the p99](attackers-cost-over-a-quarter.md). | Nothing. Blocks stay on time. |
+| `on-time`, `isolated`: if all expected producers relay nothing, [an unexpected one's blocks can be late](borrowed-trees-beside-sinkholes-are-late.md). | Tell the nodes of the coming producers. |
+| [Copies of session keys](admitted-session-keys-not-wiped.md) may stay in freed memory. | Turn core dumps and swap off. |
+| A hostile producer's block that most neighbours hold [can make a node unready for a tenth of a second](e02-hostile-blocks-keep-a-node-unready.md). | Let a health check fail twice before it acts. |
+
+### Time and traffic
+
+None of these loses a block.
+
+| Promise | It breaks |
+|---|---|
+| `on-time`, `recovers` | [By up to half a second when delays rise by 100 ms under load](rising-delay-cuts-the-downlink.md), [in bursts that lose most packets](n02-partial-bursts-cut-the-rate.md), [by seconds, on a few seeds, if most relays are slow](n04-slow-relays-make-others-late.md), [just after lines change](n05-block-after-a-change-of-lines-is-late.md), [for the backlog after a pause](k07-backlog-after-a-pause-is-late.md), [beside BBR on a shared path or a lossy line of up to 500 Mbit/s](bbr-flow-starves-a-producer.md), [when many first hops fail](late-behind-failed-first-hops.md), and [on machines that are short of CPU](late-on-busy-machines.md). |
+| `lean` | [When delays wander](k05-wandering-delays-break-lean.md), slightly [in partial bursts](n06-partial-bursts-break-lean.md) and beside BBR, sometimes [among a majority of slow relays](n04-slow-relays-make-others-late.md), and [when blocks are rare](n10-rare-blocks-break-lean.md). |
+| `stable` | [Overloaded lines](p09-overloaded-lines-carry-too-little.md) may carry under half of what they could if the loss comes in bursts. Where all cores are overloaded, [a node may fall a block behind](starved-node-falls-behind.md). |
+| `polite` | [Policers and narrow shared lines](n08-policers-are-flooded.md) drop 15 % or more, [above all under a load with no pauses](n09-random-loss-is-believed-for-ever.md). Set `uplink_mbit` and `downlink_mbit`. Beside BBR a node's own queue drops two thirds. |
+| Others | After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. On a fast chain a disk may have [a few more than 160 blocks](files-outlast-their-pruning.md). A kill [loses the last minute's traces](kill-loses-a-late-trace.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
+
+## Where they were found
 
 A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted, A answers, H hosts.
 Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching, T terms and quorums. Findings that are one bug share a file.
@@ -96,7 +150,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A block that is cancelled on its way to the disk can be denied, or stand in for another](cancel-while-storing-hides-a-block.md) | a tester of the core |
 | [The audit's `chores` raises a false alarm](chores-raises-a-false-alarm.md) | a tester |
 | [A compressed upload is signed as the block](compressed-upload-is-signed.md) | a tester |
-| [A cut around the witnesses' seats leaves nodes ready without a confirmed block](cut-around-the-seats.md) | [the audit](../../docs/audit.md), simulated |
+| [A cut around the witnesses' seats leaves nodes ready without a confirmed block](cut-around-the-seats.md) | [the audit](../../audit/README.md#results), simulated |
 | [Loss and cuts wear out a node's lookouts](cut-in-two-steps.md) | reading, then simulated with 200 members |
 | [D1. After one write error, a request by hash gets 503 `disk` for good](d01-old-write-error-fails-a-fetch.md) | a tester of the store |
 | [D2. A node whose disk is full cannot start after the upgrade](d02-full-disk-stops-the-upgrade.md) | a tester of the store |
@@ -136,7 +190,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A client that half-closes its connection gets no answer](half-closed-client-gets-no-answer.md) | a tester |
 | [A handover to a newcomer stops a healthy network](handover-to-a-newcomer-stalls.md) | `a_producer_hands_over_at_a_height_*`, when epochs came |
 | [Retiring a producer that has its own witnesses gives two 201s at one height](heir-confirms-beside-the-retired-producer.md) | a tester of the operator's changes |
-| [After a handover, a node is ready without a confirmed block that had a rival](heirs-hold-only-a-rival.md) | [the audit](../../docs/audit.md), on real processes |
+| [After a handover, a node is ready without a confirmed block that had a rival](heirs-hold-only-a-rival.md) | [the audit](../../audit/README.md#results), on real processes |
 | [One hidden witness swaps the whole jury](hidden-witness-swaps-the-jury.md) | a tester of the operator's changes |
 | [On a fast chain a holder evicts the block that it has just read for an asker](holder-evicts-what-it-has-just-read.md) | a test whose random draws had shifted |
 | [A producer throws out honest first hops that are short of CPU](honest-first-hops-thrown-out.md) | [the run of 3,000 real nodes](../three-thousand.md) |

@@ -9,7 +9,7 @@ did a wiped validator whose host took 25 s to speak.
 Only the disk knew that positions are given.
 
 **Fix.** The roster says so, by default with several producers. Only heights that the host or enough keepers have named push blocks out, and
-no neighbour's word counts. See [the position](../../docs/position.md).
+no neighbour's word counts. See [the position](../../docs/embedding.md#several-producers).
 
 **Test.** `a_hostile_producer_cannot_erase_the_relays_that_have_no_position` and
 `a_third_of_the_producers_lead_no_relay_astray_and_do_not_stop_its_pruning` in `crates/rhizome-lab/tests/control_plane/hostless.rs`,

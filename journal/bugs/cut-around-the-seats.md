@@ -1,6 +1,6 @@
 # A cut around the witnesses' seats leaves nodes ready without a confirmed block
 
-**Status:** fixed. **Found by:** [the audit](../../docs/audit.md), simulated.
+**Status:** fixed. **Found by:** [the audit](../../audit/README.md#results), simulated.
 
 **How it showed.** Of 200 members, the producer was cut off with 43 of the 64 seats, and got a 201. Of the 133 other nodes outside that had no seat, 16 stayed ready, most for 30 s or more.
 In a second run, one witness abstained with stamps that were 4 s old, and so made a node unready.

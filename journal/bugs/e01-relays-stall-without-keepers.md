@@ -5,7 +5,7 @@
 **How it showed.** Simulated, with no attacker. In mix 243 one of two producers is down for 57 s, and no relay is given the position. The other producer's blocks
 stop at the relays' horizon, so they are up to 26 s late and are not confirmed meanwhile. In mix 348 two of three are down. In mix 286 one of two is hostile, and the relays never go on.
 
-**Cause.** A height is entered at such a node only once [over a third of the keepers, and at least two](../../docs/position.md#nodes-without-a-host), have named it.
+**Cause.** A height is entered at such a node only once [over a third of the keepers, and at least two](../../docs/embedding.md#several-producers), have named it.
 
 **Fix.** None, and none was tried. To a node without a host, one honest producer that goes on alone looks just like a hostile one that signs its future turns.
 Following it would bring back [the loss of the window](c05-one-producer-erases-nodes.md).

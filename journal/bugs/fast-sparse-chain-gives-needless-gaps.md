@@ -35,7 +35,7 @@ With copies, that seed still gave 26 for 2,174 blocks. Two faults fit its record
 and a survey of only newer skips ended the wait for absent witnesses. With both fixed, one run gave none for 1,568 blocks.
 
 The run of 2,247 blocks broke the checks `once` and `no_silent_gap` at one node. Its client's cursor was refused after an old disk, and the log had forgotten its first 414 deliveries by then.
-The client had been told of all those heights before. [The guide](../../docs/node.md) allows that, and the checks do not.
+The client had been told of all those heights before. [The guide](../../docs/embedding.md#http-api) allows that, and the checks do not.
 
 **Argued, and not built.**
 

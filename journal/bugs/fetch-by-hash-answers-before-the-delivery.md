@@ -2,7 +2,7 @@
 
 **Status:** fixed. **Found by:** a tester of the clients and connectors.
 
-**How it showed.** A client asked by hash for blocks of 2 MiB while they were being published. 18 of 30 were not yet delivered when it had the 200, although [the guide](../../docs/node.md#http-api) says that the delivery comes first. Real processes.
+**How it showed.** A client asked by hash for blocks of 2 MiB while they were being published. 18 of 30 were not yet delivered when it had the 200, although [the guide](../../docs/embedding.md#http-api) says that the delivery comes first. Real processes.
 
 **Cause.** The mesh answers a fetch as soon as the block is whole. The node then waited for the write of a rival, but not for that of a block which it takes unasked.
 

@@ -1,6 +1,6 @@
 # After a handover, a node is ready without a confirmed block that had a rival
 
-**Status:** fixed. **Found by:** [the audit](../../docs/audit.md), on real processes.
+**Status:** fixed. **Found by:** [the audit](../../audit/README.md#results), on real processes.
 
 **How it showed.** In `offices.py`'s `lists`, a node said "ready" with no block at a height that had been confirmed 8 s before. It got one, the loser, 60 ms later.
 Simulated, a node that reaches only the new witnesses stayed ready without one for the whole minute that was played. No witness lied or lost its disk. Nobody denied the block.

@@ -6,7 +6,7 @@
 
 **Cause.** Each excuse was wider than its reason. Most took one fault anywhere, or one figure for the whole run, to excuse every node and block.
 
-**Fix.** Each excuse now covers only whom it touches. [The lab's page](../../docs/lab.md#how-the-checker-reads-the-promises) has the rules.
+**Fix.** Each excuse now covers only whom it touches. [The lab's page](../../docs/testing.md#how-a-run-is-judged) has the rules.
 
 | What passed | Now |
 |---|---|

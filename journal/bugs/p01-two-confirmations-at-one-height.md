@@ -6,7 +6,7 @@
 
 **Cause.** Any two neighbours confirmed a block, and any three synced a restarted producer. The two sets need not meet.
 
-**Fix.** A fixed set of [witnesses](../../docs/witnesses.md), with quorums that overlap in more members than may be faulty. Plain majorities fail with one lying or wiped witness,
+**Fix.** A fixed set of [witnesses](../../docs/guarantees.md#confirmed-blocks), with quorums that overlap in more members than may be faulty. Plain majorities fail with one lying or wiped witness,
 a public lot can be ground, and more neighbours still need not meet.
 
 **Test.** `no_height_is_confirmed_twice_and_no_confirmed_block_is_lost` in `crates/rhizome-lab/tests/control_plane/lost_disks.rs` draws kills, partitions, liars and lost disks among 2 to 100 simulated nodes. CI plays 24 draws. Draws 10000 to 11999 all held, with 29,364 confirmed blocks, of which 6,977 were put again after a lost disk. The draws have not been run on `767bc62`, where the other tests fail.

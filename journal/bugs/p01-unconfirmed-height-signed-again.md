@@ -6,7 +6,7 @@
 
 **Cause.** To the producer this looks exactly like a history in which the first block was never signed.
 
-**Fix.** None is possible without a quorum's round trip before every signature, which would also silence a producer on the small side of a partition: see [the argument](../../docs/witnesses.md#what-cannot-be-had).
+**Fix.** None is possible without a quorum's round trip before every signature, which would also silence a producer on the small side of a partition: see [the argument](../../docs/guarantees.md#limits-of-the-design).
 It is narrowed: any one witness that answers within a second and has the first block prevents it, only the second block can be confirmed, and nodes [say `disputed`](rivals-after-a-partition-are-silent.md).
 
 **Test.** `a_wiped_producer_signs_no_height_again_that_was_never_confirmed` in `crates/rhizome-lab/tests/control_plane/witnesses.rs`, expected to fail, and the audit's programme `forgetting`.

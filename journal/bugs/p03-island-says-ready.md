@@ -7,7 +7,7 @@ until the heal. So did stale nodes that restarted before the rest.
 
 **Cause.** One neighbour kept a node in touch, and only blocks that a present neighbour offered counted as missing.
 
-**Fix.** A node [polls the members](../../docs/readiness.md) that confirm blocks. It is ready only while a quorum have shown within 5 s that it lacks nothing, and
+**Fix.** A node [polls the members](../../docs/guarantees.md#ready-and-404) that confirm blocks. It is ready only while a quorum have shown within 5 s that it lacks nothing, and
 it denies a height only once a quorum have answered a poll that it sent after the request.
 
 The first design had the producers sign dated lists, which all nodes pass on. It was not built. It needs clocks that agree, it leaves a 404 false for as long as
@@ -34,4 +34,4 @@ The transport's tests in a line, whose members cannot reach each other, now list
 
 At 30 % loss none of about 24,000 calls of `/readyz` said 503. A node polls at most 64 members, however many there are.
 
-**What cannot be had.** No node sees a cut at once, so it may say ready for 5 s more. [The page](../../docs/readiness.md#what-cannot-be-had) has the other limits.
+**What cannot be had.** No node sees a cut at once, so it may say ready for 5 s more. [The page](../../docs/guarantees.md#limits-of-the-design) has the other limits.

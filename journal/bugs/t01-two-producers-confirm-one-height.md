@@ -6,7 +6,7 @@
 
 **Cause.** Each producer's quorum met only its own.
 
-**Fix.** A block also needs half of [the jury](../../docs/witnesses.md#who-they-are), which all producers share, and over half where another producer may sign the height.
+**Fix.** A block also needs half of [the jury](../../docs/guarantees.md#who-the-witnesses-are), which all producers share, and over half where another producer may sign the height.
 
 **Test.** `two_producers_behind_the_same_two_sentries_*` and `nor_do_two_that_list_different_witnesses_*` in `crates/rhizome-lab/tests/control_plane/witnesses.rs`.
 

@@ -18,7 +18,7 @@ Two earlier forms were undone, since ordinary rolling reloads then left most nod
 While lists differ, a 404 took up to 2.1 s on real processes (was 0.4). A producer of shared heights confirms nothing until over half of its jury have its list: for 12 to 16 s, where eleven nodes reloaded 4 s apart. If its old jury is gone for good, it must restart.
 While lists differ, a sole producer's 201 waits for the next polls: 1.8 s in the median and 2.4 at most, where it had taken 0.03. A hidden producer whose only sentry restarts in the midst of a change confirms nothing until that is ready: for 57 to 63 s in a tester's runs, where it had been 4 to 9.
 
-**What stayed open in 0.3.0.** Each case needs a list that is out of date by more changes than [the documents allow](../../docs/witnesses.md#who-they-are) at once. Each has a test that is expected to fail.
+**What stayed open in 0.3.0.** Each case needs a list that is out of date by more changes than [the documents allow](../../docs/guarantees.md#who-the-witnesses-are) at once. Each has a test that is expected to fail.
 
 - A quorum of the old list that all have the old roster outvote one who has the new (`most_of_an_old_list_*`). If one vote could stop them, so could one liar. The same goes for a hidden producer's sentries, and for a node that is two lists behind and hears from those that are one behind.
 - A producer with an old list confirms a block that has yet to reach the new jury. If that is cut off just then, it denies the block (`*_yet_to_reach_the_new_jury`). Waiting until the jurors are in touch only narrowed this. To wait until their quorums list the block, answers would have to say so. A producer that reloads first is safe.

@@ -4,7 +4,7 @@
 
 **How it showed.** Twelve members were up, five of them behind NATs with no forwarded port. Every block reached all twelve, and every `PUT` got 503 `unconfirmed`. Real processes, 4 puts of 4. 0.2.0 gave 201.
 
-**Cause.** It is a cost of [the witnesses](../../docs/witnesses.md): receipts go straight to the producer, and two closed NATs cannot reach each other. Polls have the same fault.
+**Cause.** It is a cost of [the witnesses](../../docs/guarantees.md#confirmed-blocks): receipts go straight to the producer, and two closed NATs cannot reach each other. Polls have the same fault.
 
 **Fix.** Once a public node has asked a member for 1.5 s with no reply, it gives each further request to a neighbour too, as a hidden producer does. Neighbours take turns.
 One that has a link with the member sends the request to that link's address, and hands the reply back. It can neither read nor forge them, and no quorum has changed.

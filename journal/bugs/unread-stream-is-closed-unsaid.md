@@ -2,7 +2,7 @@
 
 **Status:** fixed. **Found by:** a developer.
 
-**How it showed.** By reading: a client that stops reading loses its stream 60 s after its buffers have filled, and `docs/node.md` did not say so.
+**How it showed.** By reading: a client that stops reading loses its stream 60 s after its buffers have filled, and `docs/embedding.md` did not say so.
 
 **Cause.** The limit keeps [connections from piling up](api-connections-can-be-used-up.md), and was left out of the page.
 

@@ -7,7 +7,7 @@
 **Cause.** A node that trusts the producer never asked for bulletins, so none passed two such nodes. And a producer without a host signs none.
 
 **Fix.** A node that has been asked for bulletins asks for them too. A network in which nobody is given a position still sends none.
-Where the producer has no host and is trusted, a node's horizon reaches as far as a quorum of its [poll](../../docs/readiness.md) hold blocks. It reaches no further, so hosts that stand still together still hold the producer back.
+Where the producer has no host and is trusted, a node's horizon reaches as far as a quorum of its [poll](../../docs/guarantees.md#ready-and-404) hold blocks. It reaches no further, so hosts that stand still together still hold the producer back.
 
 **Test.** `plain_sentries_pass_a_sole_producers_bulletins_on` in `crates/rhizome-lab/tests/control_plane/returning.rs`, and `audit/positions.py sole_sentries`, 3 runs of 3.
 For the second part, `a_node_that_alone_is_given_position_0_catches_up_with_a_trusted_producer` and `nodes_whose_hosts_stand_still_*` beside it, and `audit/positions.py sole_untold`.

@@ -5,7 +5,7 @@
 **How it showed.** 0.2.0 promised at most 64 early blocks, besides one of each producer. With a wide horizon and the default `retain_blocks`, a node took 192 from one producer.
 
 **Cause.** Since [C4](c04-skipped-heights-erase-the-window.md), `Room::admits` let early blocks take the `retain_blocks` places of skipped heights too. The test
-`among_sparse_heights_one_producer_cannot_take_all_the_room_above_the_position` and `docs/position.md` were changed to match.
+`among_sparse_heights_one_producer_cannot_take_all_the_room_above_the_position` and `docs/embedding.md` were changed to match.
 
 **Fix.** `Room` counts the blocks above the position apart, those found on disk too. That test and the document have their old bound again.
 That let the newest 64 fill the places while the host needed the oldest, which a tester of catch-up and the API showed in 8 runs of 17. So the height after the position needs no early place, and a node is not ready while a block that most members hold waits for one.

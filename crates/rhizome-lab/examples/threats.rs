@@ -1,4 +1,4 @@
-//! Prints the table of costs in `docs/threats.md`: for all kinds, or for those named as arguments.
+//! Prints the table of costs in `journal/attacks.md`: for all kinds, or for those named as arguments.
 //!
 //! `cargo run --release -p rhizome-lab --example threats`
 

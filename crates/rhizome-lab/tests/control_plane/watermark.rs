@@ -47,7 +47,7 @@ fn a_new_key_cures_a_sole_producers_wrong_leap() {
     assert!(kept >= 64, "a relay keeps only {kept} blocks of the chain, for good");
 }
 
-/// Every node has the position. The layout is `epoch << 40 | view`, from `docs/position.md`.
+/// Every node has the position. The layout is `epoch << 40 | view`, from `docs/embedding.md`.
 fn fill_the_heights_of_a_leap(positions: Positions) {
     let mut net = Net::new(8, roster(members(8, 4), TURNS).with_positions(positions));
     net.start_all();
@@ -75,7 +75,7 @@ fn nor_can_a_trusted_one_once_the_hosts_have_spoken() {
     fill_the_heights_of_a_leap(Positions::Trusted);
 }
 
-/// As `docs/position.md` says to do it.
+/// As `docs/embedding.md` says to do it.
 #[test]
 fn restarts_cure_a_wrong_position_that_the_keepers_were_given() {
     let mut net = Net::new(7, roster(members(7, 3), TURNS));
@@ -91,7 +91,7 @@ fn restarts_cure_a_wrong_position_that_the_keepers_were_given() {
     assert!((0..7).all(|node| net.mesh(node).status().position == Some(Height(10))));
 }
 
-/// Every node has the position. The layout is `height * 256 + round`, from `docs/position.md`.
+/// Every node has the position. The layout is `height * 256 + round`, from `docs/embedding.md`.
 #[test]
 fn a_hostile_producer_cannot_shrink_the_window_with_rounds_that_never_began() {
     let horizon = NonZeroU64::new(512).unwrap();

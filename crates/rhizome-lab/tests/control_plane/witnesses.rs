@@ -152,7 +152,7 @@ fn the_operators_word_lets_a_producer_sign_but_confirms_nothing() {
 }
 
 /// Block 1 reaches only node 1, which is then down. The producer loses its disk and puts another.
-/// No rule can prevent this without a quorum's round trip before each signature. See `docs/witnesses.md`.
+/// No rule can prevent this without a quorum's round trip before each signature. See `docs/guarantees.md`.
 #[test]
 #[should_panic(expected = "it signed height 1 twice")]
 fn a_wiped_producer_signs_no_height_again_that_was_never_confirmed() {

@@ -1,10 +1,10 @@
-//! The exchange printed in `docs/protocol-link.md` is the one that the code makes.
+//! The exchange printed in `docs/protocol.md` is the one that the code makes.
 
 use rhizome_link::{Class, Endpoint, Time, link_key};
 
 use crate::net::{address, config, contact, id, ms};
 
-const DOCUMENT: &str = include_str!("../../../../docs/protocol-link.md");
+const DOCUMENT: &str = include_str!("../../../../docs/protocol.md");
 
 struct Exchange {
     nodes: [Endpoint; 2],

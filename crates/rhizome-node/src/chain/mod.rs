@@ -12,7 +12,7 @@
 //! A producer signs nothing that would push an [`unconfirmed`] block out of the window.
 //!
 //! A block that was never confirmed can be forgotten with the disk, if it has reached no witness that
-//! answers. Its height may then be signed again. `docs/witnesses.md` says why no rule can prevent that.
+//! answers. Its height may then be signed again. `docs/guarantees.md` says why no rule can prevent that.
 
 mod askers;
 mod prospects;

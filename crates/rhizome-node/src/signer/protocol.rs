@@ -1,4 +1,4 @@
-//! What a node and its signer say: one line of JSON each way, on a connection of its own. `docs/signer.md` has the format.
+//! What a node and its signer say: one line of JSON each way, on a connection of its own. `docs/protocol.md` has the format.
 
 use rhizome_mesh::{BlockHash, Header};
 use serde::{Deserialize, Serialize};

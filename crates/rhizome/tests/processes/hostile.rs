@@ -38,7 +38,7 @@ fn a_polluter_stays_cut_off_after_its_victim_is_killed() {
 }
 
 /// The weights of its checks come from the same seed as the ephemeral keys of its handshakes, which
-/// can be seen from outside. `docs/protocol-link.md` has the layout.
+/// can be seen from outside. `docs/protocol.md` has the layout.
 #[test]
 fn a_node_draws_a_new_secret_seed_at_every_start() {
     const PROBE: u8 = 1;

@@ -104,7 +104,7 @@ fn a_hidden_member_neither_probes_nor_answers_a_member_that_it_does_not_pin() {
     hidden.start();
     eventually("the pins link", || peer(sentry, hidden));
 
-    // The sentry's probe, in the producer's name. `docs/protocol-link.md` has the layout.
+    // The sentry's probe, in the producer's name. `docs/protocol.md` has the layout.
     let mut probe = [0; 1500];
     let len = socket.recv(&mut probe).unwrap();
     probe[8..40]

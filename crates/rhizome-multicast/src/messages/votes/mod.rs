@@ -1,6 +1,6 @@
 //! Votes, and a consensus's other messages, from any member to any other.
 //!
-//! They travel in [direct datagrams](crate::messages), which need no link. `docs/votes.md` has the rules.
+//! They travel in [direct datagrams](crate::messages), which need no link. `docs/protocol.md` has the format.
 //!
 //! Invariants:
 //! - A vote is delivered at most once, and no clock of the day or disk has a part in that.

@@ -24,7 +24,7 @@ const CLOCK_INTERVAL: Duration = Duration::from_secs(20);
 /// Be a client of this machine's nodes and write down what they do, for `rhizome check`.
 ///
 /// It follows the nodes through restarts, and runs until Ctrl-C, SIGTERM or `--for-s`. Faults go
-/// into a file of your own, one line each; docs/lab.md lists them.
+/// into a file of your own, one line each; docs/testing.md lists them.
 #[derive(clap::Args)]
 pub struct Args {
     /// The settings of each node to follow.

@@ -1,8 +1,10 @@
-# Recovery
+# All that a node remembers
+
+**History.** This survey was made shortly before 0.4.0. The comments of each module say how its state expires today.
 
 Once a disturbance has ended, a block that is published 6 s later is on time. That holds only if nothing that a node learnt meanwhile can
 keep it slow. So every belief either expires, or is tested again by traffic that does not depend on it. This page lists them all, but for
-the rates, which [congestion control](congestion.md) has. Paths are in the `src` of `rhizome-link` for a link, of `rhizome-overlay` for a member, and otherwise of `rhizome-multicast` or `rhizome-mesh`.
+the rates, which [congestion control](congestion-rules.md) has. Paths are in the `src` of `rhizome-link` for a link, of `rhizome-overlay` for a member, and otherwise of `rhizome-multicast` or `rhizome-mesh`.
 
 | A node remembers | Where | What it does | How it is corrected |
 |---|---|---|---|
@@ -45,9 +47,9 @@ the rates, which [congestion control](congestion.md) has. Paths are in the `src`
 | That it is absent | `pool.rs` | It is probed if its lot would win a slot, so that a partition heals after any time, and after restarts. | In every round of the survey, until it answers. |
 | That there is nobody better | `survey.rs` | Strangers get only free slots. | Wide rounds start again when a link is lost, there is no route to a producer, or strangers get blocks and this node does not. |
 
-One thing is never forgotten: a peer that sent a bad piece stays [cut off](security.md), until the operator says otherwise. That rests on proof.
+One thing is never forgotten: a peer that sent a bad piece stays [cut off](../docs/security.md), until the operator says otherwise. That rests on proof.
 
-`rhizome sim disturb` [draws disturbances at random](lab.md), and the checker judges `recovers` after each.
+`rhizome sim disturb` [draws disturbances at random](../docs/testing.md), and the checker judges `recovers` after each.
 
 ## Limits
 
@@ -60,8 +62,8 @@ Simulated, at `ac2dcb1`, on draws that nothing was tuned on. 0.2.0 broke `recove
 | 100 draws of 300 nodes | 0 of 100 | 0 of 93 | 0 of 16 | | | 4 of 100 |
 
 - Both breaks of `recovers` followed starved cores. One is the simulator's own fault. In the other, the first block that was owed took 5.7 s.
-- Inside the envelope the worst p99 was 2.1 s. [Two causes are known](../journal/late-blocks.md): bursts of loss can cut the producer's rate, and a client puts a backlog after a pause.
+- Inside the envelope the worst p99 was 2.1 s. [Two causes are known](late-blocks.md): bursts of loss can cut the producer's rate, and a client puts a backlog after a pause.
   After one pause in five of 7 s or more, some of that takes over 1.5 s, and with several producers up to 5 s.
 - If a remote producer's four busiest first hops die just before a block, that block can take over 1 s. From Sydney, among 3,000 nodes, it took 1.1 to 1.8 s.
-- The limit of 12 peers is waived for a node that was away, and for a block that is 4 s old and has [stalled](../journal/unasked-pieces.md#what-remains).
+- The limit of 12 peers is waived for a node that was away, and for a block that is 4 s old and has [stalled](unasked-pieces.md#what-remains).
   Most excesses were 13 peers. One producer had 19, after a brownout.

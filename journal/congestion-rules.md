@@ -1,8 +1,10 @@
-# Congestion control
+# Congestion control as a whole
+
+**History.** This is the design shortly before 0.4.0. The comments in `rhizome-congestion` state the present rules.
 
 A node needs no rate in its settings. It finds out how fast it can send and receive, keeps its full speed through
 random loss, slows down at a real bottleneck, and comes back when that is gone. The code is in `crates/rhizome-multicast/src/congestion`, and
-[the journal](../journal/limits.md) has the measurements and the designs that lost.
+[the journal](limits.md) has the measurements and the designs that lost.
 
 ## The rule
 
@@ -53,7 +55,7 @@ since sending less does not help a host that is short of CPU. A block's timeouts
 
 ## Beside another flow
 
-A flow such as BBR keeps a queue full, and takes whatever a node gives up. The uplink and the downlink recognise such a *rival*, and [hold a share](../journal/shares.md).
+A flow such as BBR keeps a queue full, and takes whatever a node gives up. The uplink and the downlink recognise such a *rival*, and [hold a share](shares.md).
 
 | Sign | It holds for |
 |---|---|
@@ -122,8 +124,8 @@ blocks. `/v1/peers` and the metrics add each link's random loss, its path's limi
 - A node that sees no blocks does not test its uplink. If a slow line heals meanwhile, the next block takes about half a second longer. If it does not, that block floods it for a moment.
 - After all lines have been very slow for some seconds, paths may stay marked as narrow. That broke `recovers` in 1 of 24 simulated runs.
 - A producer deals stripes to a first hop that grants it almost nothing, so four such neighbours can take a block from 0.7 to 1.5 s.
-- `stable` has little slack. On real processes, overloaded lines of 100 Mbit/s [carried 80 to 92 %](../journal/overload.md#what-it-measures) of what they could. In simulation it breaks in
+- `stable` has little slack. On real processes, overloaded lines of 100 Mbit/s [carried 80 to 92 %](overload.md#what-it-measures) of what they could. In simulation it breaks in
   one random disturbance in fifty that has a backlog. A sole producer whose line is wholly out signs until it has over 1 MiB waiting, and then says `busy`.
 - If two thirds of its neighbours imitate a bottleneck from the start, a node stays at its first guess of 200 Mbit/s.
-- Grants do not follow the CPU. A mesh that is short of cores [slows down](../journal/cpu.md#short-of-cores) and makes its publisher wait.
+- Grants do not follow the CPU. A mesh that is short of cores [slows down](cpu.md#short-of-cores) and makes its publisher wait.
 - ECN is not used.

@@ -1,8 +1,10 @@
-# Threats
+# The attacks, and what they cost
+
+**History.** These are the attacks that were played up to 0.4.0, with the figures of the code at the time. [Security](../docs/security.md#attacks) has the present defences and limits.
 
 An attacker is a member of the roster. It has valid keys, speaks the real protocol, may behave well at
 first, and may sit next to the producer or surround a victim. The promises are made for 2 % of such
-members. Why a bad piece cannot pass the check is argued in [security.md](security.md). This page lists
+members. Why a bad piece cannot pass the check is argued in [security.md](../docs/security.md). This page lists
 what an attacker can try, what a node does about it, and what that costs.
 
 The node answers in three ways, and keeps them apart:
@@ -117,12 +119,12 @@ delivered, a relay blamed, or another producer's blocks delayed.
 | `framer` | Signs two sets of manifests under one header. | Drops a piece that is bound to the other set, without blame. |
 | `false-spares` | Sends its block truly, and parity generations of other bytes with the true manifests inside. | Checks what it restores before it passes any on, and then fetches the generations themselves. |
 | `trapdoor-forger` | Sends pieces that pass the check and are wrong. | Refuses the decode or the hash, blames nobody, scores no neighbour by that block, and tries again ever more rarely. |
-| `far-future` | Publishes blocks at heights above 2^62. | Makes headers far beyond [the position](position.md) wait, and takes no piece of their blocks. |
+| `far-future` | Publishes blocks at heights above 2^62. | Makes headers far beyond [the position](../docs/embedding.md#several-producers) wait, and takes no piece of their blocks. |
 | `header-flooder` | Signs 100 such headers a second, with no blocks. | The same. At most 280 headers wait for each neighbour. |
 | `runaway` | Signs headers for its next turns, 100 a second. | Takes only those within the horizon, and closes no height above the position. |
 | `pecker` | Publishes 100 blocks of one byte a second, for its coming turns. | Carries one for each of its turns, as the position comes near. |
 | `reviver` | Announces the same 24 duds over and over. A dud is a signed header whose block never comes. | Tries each again ever more rarely. |
-| `boaster` | Announces a dud for each of its turns as that comes, and lists them all as held. | A block that few neighbours offer [does not keep a node unready](readiness.md) while most members lack it. |
+| `boaster` | Announces a dud for each of its turns as that comes, and lists them all as held. | A block that few neighbours offer [does not keep a node unready](../docs/guarantees.md#ready-and-404) while most members lack it. |
 | `herald` | Announces the largest dud for each of its turns, serves every manifest, and sends no pieces. | Sends ever less feedback on a block that does not come. Only the nearest blocks' manifests go ahead of pieces. |
 | `dud-only` | Announces twelve duds as an honest block begins. | Takes only those within the horizon. |
 | `deafener` | The same, with a false round trip of 2.3 s, so that they seem old. | Believes no header to have taken more than 200 ms from a neighbour, and judges neighbours by how long it has itself known of a block. |
@@ -135,7 +137,7 @@ delivered, a relay blamed, or another producer's blocks delayed.
 
 ## What it costs
 
-These figures are from before [parity generations](../journal/spares.md), unless a row says otherwise.
+These figures are from before [parity generations](spares.md), unless a row says otherwise.
 Simulated, at the target load: 8 MiB blocks, 300 Mbit/s and 30 % loss. *Alone* is one attacker beside the
 producer, among 40 nodes, for 8 blocks. *2 %* is six of the one kind, placed at random among 300 nodes, for 4
 blocks. Times are from publish to delivery, in milliseconds. *Sent* (in block sizes) and *CPU* (in
@@ -187,7 +189,7 @@ Each figure is one run with one seed, so read a difference of under 100 ms as no
 
 What costs most is false routes from several nodes at once, and the first block that a bad first hop spoils: the
 producer gets no pieces, so it learns only from what fails to spread. With four hostile nodes in the producer's
-city, among 40, that block took 1,040 to 1,520 ms over eight seeds. [journal/trust.md](../journal/trust.md) has the history.
+city, among 40, that block took 1,040 to 1,520 ms over eight seeds. [journal/trust.md](trust.md) has the history.
 The two breaches of the 12-neighbour limit came from replacing an idle neighbour while a spoilt block was still
 being tried. That now waits, and both runs hold: `trapdoor-forger` at 566 / 692 ms, `framer` at 768 / 1,111.
 A `poisoner` has nothing to poison in
@@ -243,8 +245,8 @@ rhizome sim --nodes 300 --blocks 5 --seed 11 --hollow --hostile 0.2 --hostile-ki
 
 ## The cheapest half of the seats
 
-With Solana's stakes those have 6 % of the stake, and [win little](security.md#seats-and-stake). The load is 4 MiB every 200 ms on wide lines.
-Every honest node got every block. [The benchmarks](benchmarks.md#fast-chains) have the long runs. Each figure here is the p99 of one simulated run, in ms:
+With Solana's stakes those have 6 % of the stake, and [win little](../docs/security.md#seats-and-stake). The load is 4 MiB every 200 ms on wide lines.
+Every honest node got every block. [The benchmarks](../docs/testing.md#fast-chains) have the long runs. Each figure here is the p99 of one simulated run, in ms:
 
 ```sh
 rhizome sim scenarios/profiles/cheap-half.toml --hollow --seed 6 --blocks 10 --hostile-kinds dialler
@@ -276,21 +278,21 @@ fetch it again until they are lucky. At `3c6a84d`, over four seeds, it was 59 %,
 
 - **Producers trust each other if the roster says `positions = "trusted"`,** or if a height belongs to several. A sole producer is trusted by default.
   Over a third of the producers together can erase a node that has no host, and so can a bad lot among more than 127. See
-  [what is trusted](position.md#what-is-trusted).
+  [what is trusted](../docs/guarantees.md#what-is-trusted).
 - **A hostile producer's blocks take their places in the window,** one for each of its turns, as anybody's do. With sparse heights it can also fill the
   places of blocks that are not entered. An honest block may then wait until its height is named, if its producer has used up its share.
 - **Heights that a hostile producer has used are gone.** No height is delivered twice. So if a new roster deals heights to others
   that it had published early, up to a horizon ahead, these must skip them.
 - **Diallers get a little more than their share.** Their claims of need win two slots at any node, and they hold those until two blocks
-  have shown them up. At 33 % that left one node late in one of eight runs. See [journal/matching.md](../journal/matching.md).
-- **Two false first hops can vouch for each other,** and the producer then keeps [its reserve](../journal/reserve.md) of parity generations. What they
+  have shown them up. At 33 % that left one node late in one of eight runs. See [journal/matching.md](matching.md).
+- **Two false first hops can vouch for each other,** and the producer then keeps [its reserve](reserve.md) of parity generations. What they
   hold back is sent again and pulled, which takes 100 to 300 ms longer.
 - **False first hops cost one block.** A producer links with only 64 members, so at 2 % one producer in a hundred has
   five or more hostile ones among them. If they all move next door, its first block takes about 1.5 s and may
-  miss the deadline. See [journal/eclipse.md](../journal/eclipse.md).
+  miss the deadline. See [journal/eclipse.md](eclipse.md).
 - **A hostile hub can spoil the trees that others borrow.** The blocks of producers that nobody expected must then be pulled. The lab
-  does not play this yet. See [journal/rotation.md](../journal/rotation.md).
-- **An answer or a receipt is a witness's word.** If more [witnesses](witnesses.md) lie than the quorums allow for, a producer that has lost its disk can confirm a height again.
+  does not play this yet. See [journal/rotation.md](rotation.md).
+- **An answer or a receipt is a witness's word.** If more [witnesses](../docs/guarantees.md#confirmed-blocks) lie than the quorums allow for, a producer that has lost its disk can confirm a height again.
   Under five members that is any one. If over a third keep silent, they can keep a restarted producer from signing, and any from confirming.
 - **A node that says it is recovering is served as a thirteenth peer,** once the block is 4 s old. Nobody can check that it was away or is stuck.
   A peer whose link dies, or that is cut off, counts as a fault too, and frees its place among the twelve.

@@ -1,8 +1,10 @@
-# The rules
+# The numbered rules
+
+**History.** This is the list of rules that other entries cite by number, as it stood shortly before 0.4.0. The comments of each module now state its rules, and this list is not kept up.
 
 This page has every rule by which a node decides something, with its numbers. Beside each is the [promise](../README.md#what-it-promises) that it serves, or
-the measurement that set it. [The glossary](glossary.md) has the words,
-[the protocol](protocol.md) the frames, and [security](security.md) the bounds on queues and memory. [Recovery](recovery.md) says when each belief ends.
+the measurement that set it. [The architecture](../docs/architecture.md) has the words,
+[the protocol](../docs/protocol.md) the frames, and [another entry](bounds.md) the bounds on queues and memory. [Recovery](recovery.md) says when each belief ends.
 
 Costs and penalties are in milliseconds, so that they add to delays. `rtt` is a link's round trip. A node reviews its trees, scores and catch-up every 50 ms (100 while it is idle),
 and its requests every 5 ms, or on the next tick. A block is *live* for 4 s from its publication, and its *deadline* is at 1.25 s. Its *tail* is the last 8 generations that a node lacks.
@@ -49,11 +51,11 @@ A block of 8 MiB has about 205 source generations.
 
 | | Rule | Serves |
 |---|---|---|
-| P1 | A producer signs only a height above all that it has signed, only while synced (K2), and after a start only once a quorum of its witnesses have shown its highest header. It syncs the block to its disk before it sends any. A `PUT` succeeds once a quorum of witnesses have synced the block too, which is over two thirds of their weight, and at least 2 nodes. It says `unconfirmed` after 10 s. Among three nodes it settles for one, after 1.5 s, if the other is gone. | one block a height; [witnesses](witnesses.md); [receipts] |
+| P1 | A producer signs only a height above all that it has signed, only while synced (K2), and after a start only once a quorum of its witnesses have shown its highest header. It syncs the block to its disk before it sends any. A `PUT` succeeds once a quorum of witnesses have synced the block too, which is over two thirds of their weight, and at least 2 nodes. It says `unconfirmed` after 10 s. Among three nodes it settles for one, after 1.5 s, if the other is gone. | one block a height; [witnesses](../docs/guarantees.md#confirmed-blocks); [receipts] |
 | P2 | A block is signed 20 ms before the uplink should be free of the last, going by its pace (P5) and parity, and only while over a third of the neighbours, or of their stake, keep up: they lack at most 32 generations, or what they took in the last tree delay. One that has sent no feedback on the block for 700 ms + `rtt` counts as keeping up. A block of which 2 neighbours had 15/16 by its deadline no longer counts once it is 1.8 s old. | `stable`; [producer-window], [overload] |
-| P3 | A publish is refused as `busy` if the waiting blocks and the rest of the one being sent need over 1.2 s, if one has waited that long, if P2 has kept the uplink idle that long, or the last block waited that long, and at the neighbours' rate P2 would hold the next as long, if 16 are in hand, or if no neighbour has been heard for 700 ms and over 1 MiB has been signed since. So is one that would push an own block out of the window that a neighbour still lacks, for 1.5 s, or for 10 s if all do. So is one that would push out an unconfirmed block of its own, or one that came while it was out of touch. It asks for those receipts every 100 ms, until so many nodes have a rival, decline the block, or have answered only for later ones for 60 s, that all the rest could not confirm it. An accepted block waits longer if the rate falls or P2 holds it. | `stable`; [unconfirmed blocks](../journal/unconfirmed-blocks.md) |
+| P3 | A publish is refused as `busy` if the waiting blocks and the rest of the one being sent need over 1.2 s, if one has waited that long, if P2 has kept the uplink idle that long, or the last block waited that long, and at the neighbours' rate P2 would hold the next as long, if 16 are in hand, or if no neighbour has been heard for 700 ms and over 1 MiB has been signed since. So is one that would push an own block out of the window that a neighbour still lacks, for 1.5 s, or for 10 s if all do. So is one that would push out an unconfirmed block of its own, or one that came while it was out of touch. It asks for those receipts every 100 ms, until so many nodes have a rival, decline the block, or have answered only for later ones for 60 s, that all the rest could not confirm it. An accepted block waits longer if the rate falls or P2 holds it. | `stable`; [unconfirmed blocks](unconfirmed-blocks.md) |
 | P4 | Parity fills a budget of 1.35 blocks. Among `n` members at loss `p ≤ 0.2`, its share is `1.35 / ((1.11 + 0.6 / √n)(1 + √(p / 32))) − 1`, and at least 4 %. The first 3 generations earn none, nor do 6.5 more for each second between blocks, up to 2 s. A backlog of over 1.2 s gets none. | `lean`; [redundancy], [rotation] |
-| P5 | The header gives the *pace*: a generation's time on the uplink × 1.08 / (1 − loss). Manifests are made 100 generations ahead of it, and sent ahead to the first hops. The first 8 share a signature, and then each 32. Parity that is awaited goes by 8. | [manifests], [segments](../journal/segments.md) |
+| P5 | The header gives the *pace*: a generation's time on the uplink × 1.08 / (1 − loss). Manifests are made 100 generations ahead of it, and sent ahead to the first hops. The first 8 share a signature, and then each 32. Parity that is awaited goes by 8. | [manifests], [segments](segments.md) |
 | P6 | The producer sends each generation once, to its first hop. Other requests queue behind by 100 if nobody has been sent the generation, and else by 200 + 300 for each reliable holder. An unreliable asker adds up to 900. *Reliability* is `60 / (60 + penalty)`, and 0 for a failing first hop. While a first hop relays (P7), the other neighbours are told rank 1 of each of its generations, until that is stuck, has got on as long ago, or has had a second copy. Not so in their tail, or after the deadline. | withholders; [trust], [small-rules], [blame] |
 | P7 | A first hop is *failing* while it is out (R3), or while 2 more of its generations are stuck than have got on and it is not the only neighbour. One is *stuck* if no other neighbour has it after the median `rtt` + its own + the longer of 80 ms and twice the *usual wait*, or, among 100 members or more, when a second copy goes. It is *passed on* if another neighbour has it before any second copy, and lacks over an eighth of the block. A first hop *relays* if it has passed some on and skipped at most 1; then only 4 usual waits count. The usual wait is the mean time to get on, less `rtt`, at the median first hop that has passed some on. A claim to a generation that was never sent counts for nothing. | [reserve], [weak-evidence], [blame] |
 | P8 | The generations of a first hop that is out are pushed to a sound one, and climb from there (T3). From 48 generations before the end, the producer also releases parity to make up for failing first hops: up to a third of the block, and 64 in all. | `on-time` after a crash; [reserve], [penalties] |
@@ -124,9 +126,9 @@ A block of 8 MiB has about 205 source generations.
 | K9 | Memory holds 48 blocks and 160 MiB, besides up to 192 that the disk is storing. A block counts as a quarter for each 8 generations, up to a whole, and a producer's only block as a quarter. The producer with the most makes room, stored blocks first. In place of an unfinished block goes the stored one that is longest unused, while stored ones are a third in number and bytes. Blocks that are there only by hash count as one producer's, and go first beyond 80 MiB. A stored block leaves when it is 1.5 s unused, and no longer live or one of over 48. The disk is read for 4 blocks at once, besides one for each neighbour that has none, and 8 a second for a neighbour. | `isolated`; [starvation] |
 | K10 | A height is *entered* once the host, the clock or enough keepers name it. A host's rise of over 64 names only its end, and so does a lower position. Enough is at least 2, and over a third of the stake, of those whose terms cover the height, or over half of 127 seats that are drawn by stake. Where the roster trusts the producers, every height is entered until the host speaks, and so is a term that one has to itself, once the chain is within the horizon of it. | the watermark; [position] |
 | K11 | A keeper signs its host's newest 128 spans when they change, at most every 100 ms, or every 10 ms for each keeper. It waits 4 times as long while it has risen by under a quarter of the horizon. It sends the bulletin to its neighbours, and every node asks one neighbour for newer ones each 100 ms; one that trusts the producers does so only once it has been asked itself. A neighbour gets 12 answers and 128 checks a second. | `catch-up`, `lean`; [position] |
-| K12 | Every 2 s, after a freeze of 1 s, and before it denies a height, a node polls the witnesses. Where those are drawn, a node that is none of them polls a secret lot of 64 seats and 10 of the witnesses' seats instead, and all witnesses every 30 s and at most every 1.5 s for denials. It asks again after 6 ms for each poll sent, and at least 45 ms, until over half of the weight, or five eighths of the lot and 4 of the 7 with none out of office, list none of the newest 64 blocks that it lacks. It is then *up to date* as of the time of asking. After 1.5 s of polls or messages to a member with no reply and no pause of over 0.5 s, each also goes through the next neighbour, which forwards 128 a second to its own neighbours. A hidden member or a follower polls its pins, through at most 8 of them. A denial waits up to 3 s. | no false "ready" or 404; [readiness.md](readiness.md) |
+| K12 | Every 2 s, after a freeze of 1 s, and before it denies a height, a node polls the witnesses. Where those are drawn, a node that is none of them polls a secret lot of 64 seats and 10 of the witnesses' seats instead, and all witnesses every 30 s and at most every 1.5 s for denials. It asks again after 6 ms for each poll sent, and at least 45 ms, until over half of the weight, or five eighths of the lot and 4 of the 7 with none out of office, list none of the newest 64 blocks that it lacks. It is then *up to date* as of the time of asking. After 1.5 s of polls or messages to a member with no reply and no pause of over 0.5 s, each also goes through the next neighbour, which forwards 128 a second to its own neighbours. A hidden member or a follower polls its pins, through at most 8 of them. A denial waits up to 3 s. | no false "ready" or 404; [readiness.md](../docs/guarantees.md#ready-and-404) |
 | K13 | A height is *stuck* if it is disputed, has failed its hash or two attempts, is overdue (K7), or has no offer 1 s after its header. If the answers that list stuck heights keep a quorum from agreeing (K12), the node asks for the names there, and seeks up to 16 blocks by hash, behind its host's. It goes by over half at once, and by the most named after 0.8 s if over half have answered. It tries again after 125 ms, doubling to 8 s. | no false "ready"; [inquiries] |
-| K14 | A node calls the roll of the witnesses while it has no epoch, is not yet in office, has a say in a pending change, is a hidden producer, or for 2 s after a sign of another epoch. The period is half the time since its own last change, up to 1 s. It acts on posts of under 3 s. A witness that misses 2 requests is called every 200 ms, and after 10 it is *absent*. A node that has moved on, and has seen most of its predecessors still in office for 1 s, polls those. A new witness asks each member for up to 36 pages of names at once, and 44 a second. It closes up to 256 heights above its newest block on the word of under a third, but only after 45 s. | [witnesses.md](witnesses.md) |
+| K14 | A node calls the roll of the witnesses while it has no epoch, is not yet in office, has a say in a pending change, is a hidden producer, or for 2 s after a sign of another epoch. The period is half the time since its own last change, up to 1 s. It acts on posts of under 3 s. A witness that misses 2 requests is called every 200 ms, and after 10 it is *absent*. A node that has moved on, and has seen most of its predecessors still in office for 1 s, polls those. A new witness asks each member for up to 36 pages of names at once, and 44 a second. It closes up to 256 heights above its newest block on the word of under a third, but only after 45 s. | [witnesses.md](../docs/guarantees.md#confirmed-blocks) |
 
 ## H. By hash
 
@@ -140,7 +142,7 @@ A block of 8 MiB has about 205 source generations.
 
 ## C. Rates
 
-[Congestion control](congestion.md) explains these.
+[Congestion control](congestion-rules.md) explains these.
 
 | | Rule | Serves |
 |---|---|---|
@@ -154,51 +156,51 @@ A block of 8 MiB has about 205 source generations.
 | C8 | The *wander* is 6 times the excess over 10 ms of the median idle link's queue, in the direction with less, up to 250 ms. It does not rise while the node is starved (C2). If there is any, trains last 250 ms, and above 174 Mbit/s the uplink's step stays at its least. Timeouts and tries in the tail wait that much longer. In S5 it comes off the `rtt`, down to the least, and twice over adds to the slack. In R10 half of it comes off a repair's time. | `lean`, `polite` |
 | C9 | A line has a *rival* for 6 s after five in six idle links had a queue in that direction only, or after a queue's throughput swung threefold. An uplink whose queue of over 12 ms drops 94 % of over 400 Mbit/s has one for that queue's first second. A queue that stands for 3 s ends it. No cut then goes below twice the best throughput of 3 s. Until 500 ms of samples pass without heavy drops, the uplink sends packets singly and counts no waste, and a limit that passes under 44 % doubles, up to 800 Mbit/s. | `on-time`; [shares] |
 
-[arena]: ../journal/arena.md
-[blame]: ../journal/blame.md
-[by-hash]: ../journal/by-hash.md
-[congestion]: ../journal/congestion.md
-[cpu]: ../journal/cpu.md
-[crowding]: ../journal/crowding.md
-[distances]: ../journal/distances.md
-[eclipse]: ../journal/eclipse.md
-[feedback]: ../journal/feedback.md
-[fewer-mechanisms]: ../journal/fewer-mechanisms.md
-[inquiries]: ../journal/inquiries.md
-[lacking]: ../journal/lacking.md
-[ledger]: ../journal/ledger.md
-[limits]: ../journal/limits.md
-[manifests]: ../journal/manifests.md
-[matching]: ../journal/matching.md
-[neighbours]: ../journal/neighbours.md
-[outages]: ../journal/outages.md
-[overload]: ../journal/overload.md
-[penalties]: ../journal/penalties.md
-[pins]: ../journal/pins.md
-[position]: ../journal/position.md
-[producer-links]: ../journal/producer-links.md
-[producer-window]: ../journal/producer-window.md
-[receipts]: ../journal/receipts.md
-[redundancy]: ../journal/redundancy.md
-[repair]: ../journal/repair.md
-[reserve]: ../journal/reserve.md
-[rotation]: ../journal/rotation.md
-[shares]: ../journal/shares.md
-[slow-nodes]: ../journal/slow-nodes.md
-[small-blocks]: ../journal/small-blocks.md
-[small-rules]: ../journal/small-rules.md
-[spares]: ../journal/spares.md
-[spreading]: ../journal/spreading.md
-[stake-overlay]: ../journal/stake-overlay.md
-[starvation]: ../journal/starvation.md
-[strays]: ../journal/strays.md
-[survey]: ../journal/survey.md
-[timeouts]: ../journal/timeouts.md
-[transport]: ../journal/transport.md
-[trust]: ../journal/trust.md
-[tuning]: ../journal/tuning.md
-[twelve-peers]: ../journal/twelve-peers.md
-[unasked-pieces]: ../journal/unasked-pieces.md
-[watermark]: ../journal/watermark.md
-[weak-evidence]: ../journal/weak-evidence.md
-[window]: ../journal/window.md
+[arena]: arena.md
+[blame]: blame.md
+[by-hash]: by-hash.md
+[congestion]: congestion.md
+[cpu]: cpu.md
+[crowding]: crowding.md
+[distances]: distances.md
+[eclipse]: eclipse.md
+[feedback]: feedback.md
+[fewer-mechanisms]: fewer-mechanisms.md
+[inquiries]: inquiries.md
+[lacking]: lacking.md
+[ledger]: ledger.md
+[limits]: limits.md
+[manifests]: manifests.md
+[matching]: matching.md
+[neighbours]: neighbours.md
+[outages]: outages.md
+[overload]: overload.md
+[penalties]: penalties.md
+[pins]: pins.md
+[position]: position.md
+[producer-links]: producer-links.md
+[producer-window]: producer-window.md
+[receipts]: receipts.md
+[redundancy]: redundancy.md
+[repair]: repair.md
+[reserve]: reserve.md
+[rotation]: rotation.md
+[shares]: shares.md
+[slow-nodes]: slow-nodes.md
+[small-blocks]: small-blocks.md
+[small-rules]: small-rules.md
+[spares]: spares.md
+[spreading]: spreading.md
+[stake-overlay]: stake-overlay.md
+[starvation]: starvation.md
+[strays]: strays.md
+[survey]: survey.md
+[timeouts]: timeouts.md
+[transport]: transport.md
+[trust]: trust.md
+[tuning]: tuning.md
+[twelve-peers]: twelve-peers.md
+[unasked-pieces]: unasked-pieces.md
+[watermark]: watermark.md
+[weak-evidence]: weak-evidence.md
+[window]: window.md

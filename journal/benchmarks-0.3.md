@@ -1,23 +1,23 @@
-# Benchmarks
+# Benchmarks from 0.2.0 until 0.4.0
 
-<!-- origin -->
+**History.** Each figure is of the commit that is named beside it. [The manual](../docs/testing.md#benchmarks) has the current ones.
+
 These figures are of commit `6d0754d`, on the measured map.
-<!-- end -->
 
 ```sh
 just benchmarks --cities rtt.csv
 ```
 
-That plays every run, and writes the tables of this page and of the README. [benchmarks.jsonl](benchmarks.jsonl) has each run's
+That plays every run, and writes the tables of this page and of the README. [benchmarks.jsonl](../scripts/benchmarks.jsonl) has each run's
 command and figures, and `scripts/benchmarks.py --help` says how to share the runs among machines.
-[The journal](../journal/benchmarks.md) has the figures of earlier code.
+[The journal](benchmarks.md) has the figures of earlier code.
 
 Unless a table says otherwise: one 8 MiB block every 2 s, 300 Mbit/s up and down, MTU 1,500, and 30 % loss on every link in
 each direction. Nodes are told neither the rate nor the loss. Times are in ms, from the start of the publish call until a client of the
 receiving node sees the synced delivery. No block is dropped as warm-up.
 
 The measured map has round trips between 47 cities (WonderNetwork's pings of July 2020), weighted by where
-Ethereum's nodes are. We may not redistribute it; `rtt.csv` stands for it, and [the lab](lab.md#the-link-model) gives the
+Ethereum's nodes are. We may not redistribute it; `rtt.csv` stands for it, and [the lab](../docs/testing.md) gives the
 format. Without `--cities` the built-in map is used.
 
 *Limit* is the p99 that no protocol could beat on the same links. *Received* and *Sent* are the median node's IP bytes over the
@@ -32,20 +32,17 @@ Each producer's city has a seed of its own, on which nothing was tuned.
 
 The promise is a p99 of 1,500, and our aim is 700.
 
-<!-- target -->
 | Producer | p50 | p99 | max | Limit | Received | Sent | Mixed | Broken |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | Frankfurt | 560 | 658 | 748 | 447 | 1.32 | 1.97 | 41% | none |
 | Washington | 567 | 647 | 684 | 437 | 1.31 | 1.94 | 42% | none |
 | Singapore | 648 | 716 | 842 | 495 | 1.33 | 1.98 | 39% | **`neighbours`** |
 | Sydney | 712 | 778 | 966 | 473 | 1.32 | 1.95 | 39% | **`neighbours`** |
-<!-- end -->
 
 ### Other networks: 1,000 nodes, 2 % hostile, 3 blocks
 
 The p99 by the producer's city, and how far it is above the limit. **Bold is more than 200 ms above it**, which misses our aim at 300 Mbit/s and more.
 
-<!-- networks -->
 | Network | Frankfurt | Washington | Singapore | Sydney | Received | Broken |
 | --- | --- | --- | --- | --- | --- | --- |
 | 100 Mbit/s, 30 % loss | **1,622 (+536)** | **1,681 (+605)** | **1,659 (+525)** | **1,655 (+543)** | 1.33 to 1.35 | none |
@@ -61,18 +58,15 @@ The p99 by the producer's city, and how far it is above the limit. **Bold is mor
 | 10,000 Mbit/s, 1 % loss | 289 (+154) | 316 (+192) | 376 (+194) | 352 (+192) | 1.27 to 1.35 | none |
 | 10,000 Mbit/s, 5 % loss | 293 (+158) | 310 (+186) | 366 (+184) | 359 (+198) | 1.29 to 1.35 | none |
 | 10,000 Mbit/s, 30 % loss | 326 (+189) | **350 (+223)** | **425 (+241)** | **410 (+246)** | 1.31 to 1.38 | none |
-<!-- end -->
 
 ### A new producer every 250 ms: 1,000 nodes, none hostile, 20 blocks of 1 MiB
 
-The same figures, by the first producer's city. Nodes know who is next. [The journal](../journal/rotation.md) has hostile nodes, and producers that nobody expected.
+The same figures, by the first producer's city. Nodes know who is next. [The journal](rotation.md) has hostile nodes, and producers that nobody expected.
 
-<!-- rotation -->
 | Network | Frankfurt | Washington | Singapore | Sydney | Received | Broken |
 | --- | --- | --- | --- | --- | --- | --- |
 | 300 Mbit/s, 20 % loss | 342 (+170) | 340 (+165) | 349 (+146) | 369 (+181) | 1.35 to 1.36 | none |
 | 1,000 Mbit/s, 1 % loss | 248 (+103) | 245 (+96) | 274 (+97) | 263 (+100) | 1.36 to 1.37 | none |
-<!-- end -->
 
 ## Against other systems, on one machine
 
@@ -80,9 +74,8 @@ Real processes: 8 nodes and 6 blocks, so the p99 is the slowest of 42 deliveries
 Tokyo and Washington, and **the lowest of each run is bold**. All systems of one run had the same machine, cities and blocks.
 Rhizome has its defaults. The others, but for the shards as shipped, are tuned for each network: [baselines/](../baselines/README.md) says how,
 and what favours whom. *Never* is more than 10 s after the last block.
-[Runs of 30 nodes](../journal/baselines.md#30-nodes) are in the journal.
+[Runs of 30 nodes](baselines.md#30-nodes) are in the journal.
 
-<!-- rivals -->
 | p99, ms | Rhizome | Shards, as shipped | Shards, tuned | Gossipsub | Kadcast |
 | --- | --- | --- | --- | --- | --- |
 | 300 Mbit/s, 0 % loss | **663**; **562**; **516** | 1,496; 1,952; 1,504 | 914; 719; 1,300 | 884; 1,005; 966 | 1,539; 1,075; 922 |
@@ -119,7 +112,6 @@ and what favours whom. *Never* is more than 10 s after the last block.
 - Shards, tuned: the machine was 13% to 82% busy, and the mean packet 0.7 to 10.9 ms late.
 - Gossipsub: the machine was 17% to 82% busy, and the mean packet 0.7 to 6.7 ms late.
 - Kadcast: the machine was 10% to 53% busy, and the mean packet 0.6 to 2.9 ms late.
-<!-- end -->
 
 ## What the fixes of 0.3.0 cost
 
@@ -135,7 +127,7 @@ Real processes on one machine of 32 cores: 40 nodes at 30 % loss, by `scripts/co
 | From a start to the first 201 on loopback, ms | 140 (140 to 149) | 389 (387 to 417) |
 | The same with one node down, ms | 146 (143 to 150) | 1,321 (1,315 to 1,334) |
 
-Delivery costs what it did. A confirmation now waits for [witnesses](witnesses.md) across the world.
+Delivery costs what it did. A confirmation now waits for [witnesses](../docs/guarantees.md#confirmed-blocks) across the world.
 
 ## Fast chains
 
@@ -166,7 +158,7 @@ That is 0.77 of the CPU, where the aim is 0.5, and a p99 that is 4 % longer. Amo
 
 ## Many machines
 
-These runs are made [by hand](machines.md), so the command above does not repeat them.
+These runs are made [by hand](../docs/testing.md#runs-on-many-machines), so the command above does not repeat them.
 
 **At full size, 3,000 nodes are late.** One run of `9de79311` had 2,994 real processes on 998 virtual machines, most with three relays on two cores, in five regions.
 It had 45 blocks of 8 MiB, 300 Mbit/s, 30 % loss, 2 % hostile and an MTU of 1,500. The p50 was 1,335 ms and **the p99 1,785 ms**, so `on-time` broke: 16 % of deliveries were late.
@@ -182,7 +174,7 @@ in five regions, with 30 % loss, 2 % hostile and the producer in Europe. That ne
 | 1,005 | 30 of 8 MiB | 300 | target | 1,006 | 1,253 | 2,288 | 1,281 | 1.69 | **`on-time`**, at two nodes |
 
 The first two are a scale model, with size and rates divided by eight. The checker does not judge `on-time` below 200 Mbit/s, and the second would have broken it.
-[The journal](../journal/machines.md) has these runs, and what limited these.
+[The journal](machines.md) has these runs, and what limited these.
 
 **Three relays to a machine of two cores**, as Tallgrass tests it, with blocks of 8 MiB and the same network. The two versions ran in turns, three times each, with 20 blocks.
 
@@ -191,13 +183,13 @@ The first two are a scale model, with size and rates divided by eight. The check
 | 0.3.0 | 1,001; 998; 981 | 1,269; 1,248; 1,180 | 1.40 | 272 to 276 | 23,600 to 24,400 | **`on-time`** and **`recovers`** in the first |
 | `2ce0388e` | 919; 935; 949 | 1,218; 1,152; 1,182 | 1.29 | 254 to 259 | 21,700 to 22,000 | none |
 
-The p99 is 0.96 of 0.3.0's, where the aim is 0.7. The machines are virtual, their processors differ, and their network runs on their own cores. [The journal](../journal/three-thousand.md) says where the time goes.
+The p99 is 0.96 of 0.3.0's, where the aim is 0.7. The machines are virtual, their processors differ, and their network runs on their own cores. [The journal](three-thousand.md) says where the time goes.
 
 ## Elsewhere
 
 | | |
 |---|---|
 | Under a consensus | [integrations/simplex](../integrations/simplex/README.md#against-the-engines-own-network) |
-| Faults and attacks | `scripts/scenarios.py`, and [fault mixes](../journal/fault-mixes.md) |
+| Faults and attacks | `scripts/scenarios.py`, and [fault mixes](fault-mixes.md) |
 | Policers, shared lines and overload | `scripts/internet.py` |
-| The codec | `cargo bench -p rhizome-codec`, and [the journal](../journal/homomorphic-check.md) |
+| The codec | `cargo bench -p rhizome-codec`, and [the journal](homomorphic-check.md) |
