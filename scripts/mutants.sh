@@ -17,9 +17,9 @@ case $part in
   codec) package=rhizome-codec files='crates/rhizome-codec/src/{verify,commit}.rs' ;;
   link) package=rhizome-link files='crates/rhizome-link/src/**/*.rs' ;;
   search) package=rhizome-lab files='crates/rhizome-mesh/src/search/*.rs' ;;
-  store) package=rhizome-node files='crates/rhizome-node/src/store/*.rs' ;;
+  store) package=rhizome-store files='crates/rhizome-store/src/*.rs' ;;
   verify) package=rhizome-lab files='crates/rhizome-multicast/src/{verify,job}/*.rs' ;;
-  trust) package=rhizome-lab files='crates/rhizome-multicast/src/score.rs' ;;
+  trust) package=rhizome-lab files='crates/rhizome-neighbours/src/score.rs' ;;
   *) echo "there is no part '$part'" >&2 && exit 2 ;;
 esac
 # Which test programs to build, and which of their tests to run.
@@ -30,10 +30,10 @@ case $part-$pass in
   link-slow) package=rhizome-overlay targets=(--test=overlay) tests=() ;;
   search-quick) package=rhizome-mesh targets=(--lib) tests=(search::) ;;
   search-slow) targets=(--test=fuzz) tests=(by_hash::) ;;
-  store-quick) targets=(--lib) tests=(store:: --skip=at_any_point) ;;
+  store-quick) targets=(--lib) tests=(--skip=at_any_point) ;;
   store-slow) targets=(--lib) tests=() ;;
   verify-quick) package=rhizome-multicast targets=(--lib) tests=(verify::) ;;
-  trust-quick) package=rhizome-multicast targets=(--lib) tests=(score::) ;;
+  trust-quick) package=rhizome-neighbours targets=(--lib) tests=(score::) ;;
   verify-slow | trust-slow) targets=(--test=verification) tests=() ;;
   *) echo "there is no pass '$pass'" >&2 && exit 2 ;;
 esac

@@ -15,6 +15,7 @@ use rhizome_link::Time;
 
 use crate::backend::Backend;
 use crate::job::{Job, Task};
+use crate::time::MAX_TURN;
 
 /// A job that ran for `t` is paid off `REPAYMENT * t` after it began, so jobs get at most `1 /
 /// REPAYMENT` of the thread's time.
@@ -30,9 +31,6 @@ const WAKE_UP: Duration = Duration::from_micros(200);
 const WAITS_GATHERED: u32 = 8;
 /// The longest that the packet thread lets datagrams pile up.
 const MAX_GATHERING: Duration = Duration::from_millis(5);
-/// A thread that is short of cores keeps its jobs for only this long in one turn. Its timers and its socket
-/// wait meanwhile, and its links end if they wait for long.
-pub(crate) const MAX_TURN: Duration = Duration::from_millis(10);
 
 /// Lets the thread that drives a `Mesh` spend up to half its time on brief jobs.
 #[derive(Clone, Copy, Debug, Default)]

@@ -1,6 +1,7 @@
 //! What the mesh asks of the disk and tells the rest of the node.
 
 use bytes::{Buf, BufMut, Bytes};
+pub use rhizome_congestion::Rates;
 use rhizome_overlay::PublicKey;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockHash, BlockName, Height};
@@ -162,15 +163,6 @@ pub enum Origin {
 
 /// The most bytes in an [`Event::Epoch`].
 pub const MAX_EPOCH_LEN: usize = 16 << 10;
-
-/// What a node has found out about its own line.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Rates {
-    /// The uplink's rate in Mbit/s, if it has been measured.
-    pub uplink_mbit: Option<u32>,
-    /// The downlink's rate in Mbit/s, if it has been full.
-    pub downlink_mbit: Option<u32>,
-}
 
 /// Output of `Mesh::poll_event`, to be acted on in order.
 #[derive(Clone, Debug)]

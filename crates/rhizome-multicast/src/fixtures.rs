@@ -1,124 +1,16 @@
 //! What the components' unit tests build on. None of them needs a `Mesh`.
 
-use std::net::SocketAddr;
-use std::sync::Arc;
-use std::time::Duration;
-
-use rhizome_codec::Geometry;
-use rhizome_link::{LinkStats, Offer, PathStats, PeerId, Protocol, Time};
-use rhizome_overlay::{Identity, Member, Role, Roster, Schedule};
-use rhizome_wire::header::{Header, SignedHeader};
-use rhizome_wire::names::Height;
-use rhizome_wire::wire::{Advert, Advertised, STRIPES};
+use rhizome_link::Time;
+pub use rhizome_neighbours::fixtures::*;
+use rhizome_wire::header::SignedHeader;
 
 use crate::backend::Ristretto;
-use crate::config::{Config, Tuning};
-use crate::congestion::Congestion;
+use crate::config::Config;
 use crate::event::Recovered;
 use crate::multicast::Multicast;
-use crate::neighbourhood::Neighbourhood;
-use crate::score::Scores;
-
-/// The only producer, and the node under test unless a test says otherwise. Its neighbours' ids
-/// follow, so the neighbour in slot `n` is `peer(n)`.
-pub const PRODUCER: PeerId = PeerId(0);
-pub const ME: PeerId = PeerId(1);
-
-pub fn peer(slot: usize) -> PeerId {
-    PeerId(slot as u32 + 2)
-}
-
-pub fn at(ms: u64) -> Time {
-    Time::ZERO + Duration::from_millis(ms)
-}
-
-pub fn identity(id: PeerId) -> Identity {
-    Identity::from_secret([id.0 as u8; 32])
-}
-
-pub fn config(me: PeerId) -> Config {
-    config_among(me, 16)
-}
-
-pub fn config_among(me: PeerId, count: u8) -> Config {
-    let address = |id: u32| SocketAddr::from(([127, 0, 0, 1], 7000 + id as u16));
-    let mut members = vec![Member::producer(&identity(PRODUCER), address(0), 1500).unwrap()];
-    members.extend((1..count.into()).map(|id| Member::relay(&identity(PeerId(id)), address(id))));
-    Config {
-        identity: identity(me),
-        roster: Arc::new(Roster::new("test", 1500, 16 << 20, Schedule::Any, members).unwrap()),
-        pins: Vec::new(),
-        uplink_mbit: Some(300),
-        downlink_mbit: Some(300),
-        retain_blocks: 8,
-        publish_quorum: Some(2),
-        publish_copies: 2,
-        tuning: Tuning::default(),
-    }
-}
 
 pub fn header(height: u64, len: usize) -> SignedHeader {
-    let roster = config(ME).roster;
-    let header = Header {
-        network: roster.network_id(),
-        producer: identity(PRODUCER).key(),
-        height: Height(height),
-        previous: Height(height - 1),
-        geometry: Geometry::new(len, roster.width()).unwrap(),
-        pace: Duration::from_millis(2),
-        generators: Header::name_generators(&roster, &roster.member(PRODUCER).generators),
-        hash: [0; 32].into(),
-        hub: None,
-        signer: None,
-        note: Default::default(),
-    };
-    header.sign::<Ristretto>(&identity(PRODUCER))
-}
-
-/// A clean link that was last heard from at `now`.
-pub fn link(now: Time, rtt_ms: u64) -> LinkStats {
-    let rtt = Duration::from_millis(rtt_ms);
-    LinkStats {
-        rtt,
-        min_rtt: rtt,
-        loss_out: 0.0,
-        loss_in: 0.0,
-        last_heard: now,
-        grant: None,
-        outward: Default::default(),
-        inward: Default::default(),
-        bytes_in: 0,
-        bytes_out: 0,
-        protocol: Protocol { version: Offer::CURRENT.newest, features: 0 },
-        path: PathStats {
-            source: None,
-            address: ([127, 0, 0, 1], 7000).into(),
-            mtu: 1500,
-            fragmented_out: 0,
-            fragmented_in: 0,
-        },
-    }
-}
-
-/// A node with one neighbour for each of these round trips.
-pub fn neighbourhood(me: PeerId, rtts_ms: &[u64]) -> Neighbourhood {
-    let mut around = Neighbourhood::new(
-        me,
-        1000,
-        Tuning::default(),
-        Scores::default(),
-        Congestion::new(None, None, Default::default()),
-    );
-    for (slot, &rtt_ms) in rtts_ms.iter().enumerate() {
-        around.join(
-            Time::ZERO,
-            (peer(slot), Role::Matched),
-            link(Time::ZERO, rtt_ms),
-            [slot as u8; 32],
-        );
-    }
-    around.refresh(Time::ZERO, |_| None);
-    around
+    rhizome_neighbours::fixtures::header(height, len).sign::<Ristretto>(&identity(PRODUCER))
 }
 
 /// A node with no block in memory, and one neighbour for each of these round trips.
@@ -126,17 +18,4 @@ pub fn multicast(config: Config, rtts_ms: &[u64]) -> Multicast<Ristretto> {
     let mut multicast = Multicast::new(Time::ZERO, config, &Recovered::default(), [0; 32]).unwrap();
     multicast.around = neighbourhood(multicast.around.me, rtts_ms);
     multicast
-}
-
-/// An idle relay's advert for the producer, which says the same of every stripe.
-pub fn advert(entry: Advertised) -> Advert {
-    let key = identity(PRODUCER).key();
-    Advert {
-        producer: std::array::from_fn(|i| key[i]),
-        load: 0,
-        large_subtrees: 0,
-        stripe_time: 11_000,
-        tree_delay: 240,
-        stripes: [entry; STRIPES],
-    }
 }

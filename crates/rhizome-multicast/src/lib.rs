@@ -12,28 +12,22 @@
 
 // Each group of modules uses only its own and those above it.
 
-// Settings and plain data.
+// Settings, rates, what the neighbours are worth, and the trees through them.
+use rhizome_congestion as congestion;
+pub use rhizome_congestion::slot;
+use rhizome_neighbours::trees;
+pub use rhizome_neighbours::{config, neighbourhood, neighbours, score, time};
+
+// Plain data.
 pub mod backend;
-pub mod config;
 pub mod event;
 pub mod evidence;
 pub mod report;
 mod tick;
-pub mod time;
 
 // Work for other threads.
 pub mod allowance;
 pub mod job;
-
-// What the neighbours are worth, and the trees through them.
-mod congestion;
-mod ledger;
-pub mod neighbourhood;
-pub mod neighbours;
-pub mod score;
-pub mod slot;
-mod socket_lag;
-mod trees;
 
 // What goes out next.
 pub mod messages;

@@ -15,8 +15,8 @@ use zeroize::Zeroizing;
 
 use crate::TokenFile;
 use crate::roster_file::{RosterFiles, RosterSource};
-use crate::store::{Directory, Disk, Label, Ledger, OpenError, Opening, Store};
-use crate::succession::{self, Descent, Occasion, Outline};
+use crate::store::{Directory, Disk, Label, Ledger, OpenError, Opening, Outline, Store};
+use crate::succession::{self, Descent, Occasion};
 use crate::{Signer, SocketSigner, StartError};
 
 /// Twice the 64 blocks that a returning node must be able to fetch, because that window moves while it
@@ -355,7 +355,13 @@ impl Config {
         check_first_height(&self.roster, ledger)?;
         if let Some(last) = Outline::saved(disk) {
             let epoch = Descent::saved(saved_epoch);
-            last.check(&self.roster, epoch, succession::newest_block(ledger), occasion)?;
+            succession::check(
+                &last,
+                &self.roster,
+                epoch,
+                succession::newest_block(ledger),
+                occasion,
+            )?;
         }
         Ok(())
     }

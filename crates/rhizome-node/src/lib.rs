@@ -34,13 +34,12 @@ mod archive;
 mod chain;
 mod config;
 mod docket;
-mod entry;
 mod error;
 mod evidence;
 mod layout;
 mod membership;
 mod node;
-#[cfg(test)]
+#[cfg(all(test, feature = "http"))]
 #[path = "../../../fuzz/replay.rs"]
 mod replay;
 mod roster_file;
@@ -48,8 +47,6 @@ mod runtime;
 #[doc(hidden)]
 pub mod sans_io;
 mod signer;
-#[allow(missing_docs, reason = "parts of it are public only through the hidden `sans_io`")]
-mod store;
 mod succession;
 mod token;
 mod votes;
@@ -61,7 +58,6 @@ pub use api::{Api, RETRY_AFTER};
 pub use archive::Wanted;
 pub use config::{ApiConfig, Config, ConfigError, Settings};
 pub use docket::{Question, QuestionId, Questions};
-pub use entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 pub use error::{BlockError, LiftError, ReloadError, StartError};
 pub use evidence::{Case, CaseError};
 pub use layout::{LaidOutNode, Layout, LayoutError, NodePlan, write_key_file};
@@ -75,6 +71,7 @@ pub use rhizome_mesh::{
     MemberFault, MemberName, NameError, PeerStatus, Pin, Positions, PublicKey, Roster, RosterError,
     Schedule, SignedHeader, SignerKey, SlotClock, Standing, WitnessSet,
 };
+use rhizome_store as store;
 pub use rhizome_trace::Trace;
 pub use rhizome_transport::{
     CutOffPeer, DEFAULT_PORT, FetchError, Missed, NotReady, Peers, PublishError, Published,
@@ -85,5 +82,6 @@ pub use roster_file::RosterSource;
 pub use signer::{KeySigner, RecordError, SignerRecord, SocketSigner};
 #[cfg(all(fuzzing, not(test)))]
 pub use store::tests::fuzz::check as fuzz_store;
+pub use store::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 pub use store::{Directory, Disk, OpenError, Opening, Writable, Written};
 pub use token::{TokenFile, TokenHint};

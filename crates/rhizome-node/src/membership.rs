@@ -12,8 +12,8 @@ use tracing::{error, warn};
 use crate::config::{check_first_height, check_none_disowned, check_sentries};
 use crate::roster_file::RosterFiles;
 use crate::runtime::Shared;
-use crate::store::{GivenRoster, SaveError, Store};
-use crate::succession::{Descent, Occasion, Outline, newest_block};
+use crate::store::{GivenRoster, Outline, SaveError, Store};
+use crate::succession::{self, Descent, Occasion, newest_block};
 use crate::{ConfigError, Node, ReloadError, Reloaded, RosterSource, Settings, Stopped};
 
 /// How a roster is taken.
@@ -188,7 +188,7 @@ impl Node {
         }
         if let Some(roster) = &roster {
             let newest = newest_block(&self.0.shared.store.ledger());
-            Outline::of(&next.roster).check(roster, epoch, newest, Occasion::Edit)?;
+            succession::check(&Outline::of(&next.roster), roster, epoch, newest, Occasion::Edit)?;
         }
         next.roster = roster.map_or(next.roster, Arc::new);
         next.pins = pins.unwrap_or(next.pins);

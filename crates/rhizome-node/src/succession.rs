@@ -4,25 +4,12 @@
 //! witnesses in office, only that line keeps them from founding an epoch of their own. The check runs on the nodes
 //! that have an epoch, because only they can tell.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use rhizome_mesh::{Epoch, Genesis, Member, PublicKey, Roster, saved_epoch};
-use serde::{Deserialize, Serialize};
 
 use crate::ConfigError;
-use crate::store::Ledger;
-
-type Lists = BTreeMap<PublicKey, BTreeSet<PublicKey>>;
-
-/// What the next roster is compared with.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Outline {
-    /// The number in the line `genesis`, or 0.
-    founded: u64,
-    members: BTreeSet<PublicKey>,
-    /// Each producer's `witnesses`, if the members cannot form epochs.
-    lists: Option<Lists>,
-}
+use crate::store::{Ledger, Outline};
 
 /// Why a roster is checked.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,70 +43,44 @@ impl Descent {
     }
 }
 
-impl Outline {
-    pub fn of(roster: &Roster) -> Outline {
-        let producers = roster.producers().iter().map(|&id| roster.member(id));
-        let lists =
-            producers.map(|member| (member.key, member.witnesses.iter().copied().collect()));
-        Outline {
-            founded: roster.genesis().map_or(0, |genesis| genesis.epoch),
-            members: roster.ids().map(|id| roster.member(id).key).collect(),
-            lists: (!roster.has_epochs()).then(|| lists.collect()),
-        }
+/// Checks the roster that follows the `last`, at a node with this epoch and newest block.
+pub(crate) fn check(
+    last: &Outline,
+    next: &Roster,
+    epoch: Option<Descent>,
+    newest: u64,
+    occasion: Occasion,
+) -> Result<(), ConfigError> {
+    // Nobody has relied on the witnesses of a network that is still being put together.
+    if epoch.is_none() && newest == 0 {
+        return Ok(());
     }
-
-    /// Checks the roster that follows this one, at a node with this epoch and newest block.
-    pub fn check(
-        &self,
-        next: &Roster,
-        epoch: Option<Descent>,
-        newest: u64,
-        occasion: Occasion,
-    ) -> Result<(), ConfigError> {
-        // Nobody has relied on the witnesses of a network that is still being put together.
-        if epoch.is_none() && newest == 0 {
-            return Ok(());
-        }
-        let line = next.genesis().filter(|&line| epoch.is_none_or(|epoch| epoch.admits(line)));
-        if !self.can_hand_over_to(&Outline::of(next)) {
-            let is_refounded = line.is_some_and(|line| line.epoch > self.founded);
-            return if is_refounded { Ok(()) } else { Err(ConfigError::NoHandover) };
-        }
-        let is_new = |key: &PublicKey| !self.members.contains(key);
-        let has_newcomers = next.public_members().any(|member| is_new(&member.key));
-        let Some(epoch) = epoch.filter(|_| has_newcomers && next.has_epochs()) else {
-            return Ok(());
-        };
-        // A node with an empty disk wishes for the witnesses of the first height. It reaches a later term only by
-        // following the chain, as a member with no stake does.
-        let wishes =
-            [next.first_height(), newest.saturating_add(1)].map(|height| next.wish(height));
-        // Newcomers found a new line's epoch by themselves. Any other they learn from a third of their wish.
-        let is_refounded =
-            line.is_some_and(|line| line.epoch > self.founded && line.epoch >= epoch.number);
-        if is_refounded {
-            Ok(())
-        } else if occasion == Occasion::Edit
-            && wishes.iter().all(|wish| !wish.is_third(|key| !is_new(key)))
-        {
-            Err(ConfigError::TooManyNewcomers)
-        } else if line.is_none() && wishes.iter().any(|wish| wish.is_quorum(is_new)) {
-            Err(ConfigError::GenesisNeeded(epoch.genesis))
-        } else {
-            Ok(())
-        }
+    let line = next.genesis().filter(|&line| epoch.is_none_or(|epoch| epoch.admits(line)));
+    if !last.can_hand_over_to(&Outline::of(next)) {
+        let is_refounded = line.is_some_and(|line| line.epoch > last.founded);
+        return if is_refounded { Ok(()) } else { Err(ConfigError::NoHandover) };
     }
-
-    /// Without epochs, nothing makes new witnesses copy from the old ones.
-    fn can_hand_over_to(&self, next: &Outline) -> bool {
-        match (&self.lists, &next.lists) {
-            (None, None) => true,
-            (Some(old), Some(new)) => new.iter().all(|(producer, list)| match old.get(producer) {
-                Some(own) => own == list,
-                None => old.values().any(|other| other == list),
-            }),
-            _ => false,
-        }
+    let is_new = |key: &PublicKey| !last.members.contains(key);
+    let has_newcomers = next.public_members().any(|member| is_new(&member.key));
+    let Some(epoch) = epoch.filter(|_| has_newcomers && next.has_epochs()) else {
+        return Ok(());
+    };
+    // A node with an empty disk wishes for the witnesses of the first height. It reaches a later term only by
+    // following the chain, as a member with no stake does.
+    let wishes = [next.first_height(), newest.saturating_add(1)].map(|height| next.wish(height));
+    // Newcomers found a new line's epoch by themselves. Any other they learn from a third of their wish.
+    let is_refounded =
+        line.is_some_and(|line| line.epoch > last.founded && line.epoch >= epoch.number);
+    if is_refounded {
+        Ok(())
+    } else if occasion == Occasion::Edit
+        && wishes.iter().all(|wish| !wish.is_third(|key| !is_new(key)))
+    {
+        Err(ConfigError::TooManyNewcomers)
+    } else if line.is_none() && wishes.iter().any(|wish| wish.is_quorum(is_new)) {
+        Err(ConfigError::GenesisNeeded(epoch.genesis))
+    } else {
+        Ok(())
     }
 }
 

@@ -14,14 +14,6 @@ use rhizome_wire::wire::Bundle;
 /// The most frames that are due, and the most riders.
 const MAX_FRAMES: usize = 1024;
 
-/// Whether a frame is worth a datagram of its own.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Urgency {
-    #[default]
-    Rider,
-    Due,
-}
-
 #[derive(Default)]
 pub(super) struct Control {
     due: VecDeque<(PeerId, Vec<u8>)>,

@@ -21,12 +21,12 @@ use rhizome_link::{
 use rhizome_wire::wire::{Frame, piece_wire_bytes};
 
 use self::control::Control;
-pub use self::control::Urgency;
 use self::queue::Queue;
 pub use self::queue::{Priority, Queued};
 use crate::job::BlockId;
 use crate::neighbours::Neighbours;
 use crate::slot::{Slot, SlotSet, Slots};
+pub use crate::trees::Urgency;
 
 /// The uplink pacer's burst, in milliseconds at its rate. It makes up for late timers, but is too
 /// short to fill a queue on the path.

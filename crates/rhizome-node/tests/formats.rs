@@ -1,0 +1,151 @@
+//! Directories that earlier releases wrote. `tests/formats/make.sh` says how.
+#![cfg(test)]
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::Duration;
+
+use rhizome_mesh::{BlockHash, BlockName, Height, Identity, Origin};
+use rhizome_node::{BlockError, Config, Entry, Layout, Node, Opening};
+use rhizome_store::{Directory, Label, RECORDS_KEPT, Store};
+
+const BLOCKS: &str = "blocks";
+
+/// The producer and the relay of a fixture, with their directories.
+fn lay_out(fixture: &str, dir: &Path) -> [Config; 2] {
+    let old = |node: usize| {
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/formats/{fixture}/{node}"))
+    };
+    let subnet = rand::random();
+    let addresses = (1..=2).map(|host| {
+        SocketAddr::from(([127, 122, subnet, host], rand::random_range(20_000..30_000)))
+    });
+    let mut layout = Layout { network: "old".into(), ..Layout::new(addresses, 1) };
+    for (node, plan) in layout.nodes.iter_mut().enumerate() {
+        let key = fs::read_to_string(old(node).join("node.key")).unwrap();
+        plan.identity = Identity::parse(&key).unwrap();
+    }
+    let files = layout.write(dir).unwrap();
+    [0, 1].map(|node| {
+        let data = &files[node].data_dir;
+        fs::create_dir_all(data.join(BLOCKS)).unwrap();
+        for name in ["deliveries.log", "deliveries.mirror"] {
+            fs::copy(old(node).join("deliveries"), data.join(name)).unwrap();
+        }
+        for file in fs::read_dir(old(node).join(BLOCKS)).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), data.join(BLOCKS).join(file.file_name())).unwrap();
+        }
+        Config::load(&files[node].config).unwrap()
+    })
+}
+
+async fn opens_whole(fixture: &str, from: u32, origin: Origin) {
+    let dir = tempfile::tempdir().unwrap();
+    let configs = lay_out(fixture, dir.path());
+    assert_eq!(configs[0].opening().unwrap(), Opening::Migrate { from });
+    let block = |height: u64| format!("block {height}");
+    for newest in 7..=8 {
+        let nodes = configs.clone().map(|config| Node::start(config).unwrap());
+        let story = async {
+            nodes[0].ready().await.unwrap();
+            while nodes[0].publish(newest, block(newest)).await.is_err() {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+            for node in &nodes {
+                // A confirmation may come before the producer has delivered the block to itself.
+                node.delivered(newest).await.unwrap();
+                assert!(matches!(node.block(2).await, Err(BlockError::TooOld { .. })));
+                for height in 3..=newest {
+                    assert_eq!(node.block(height).await.unwrap(), block(height));
+                    let hash = BlockHash::of(block(height).as_bytes());
+                    let name = BlockName { height: Height(height), hash };
+                    assert_eq!(node.fetch(name).await.unwrap(), block(height));
+                }
+                let mut entries = node.deliveries(None).unwrap();
+                for _ in 1..=newest {
+                    let Ok(Some(Entry::Delivered(block))) = entries.next().await else { panic!() };
+                    assert_eq!(
+                        (block.producer, block.note),
+                        (Some(configs[0].identity.key()), vec![])
+                    );
+                }
+                let next = tokio::time::timeout(Duration::from_millis(20), entries.next()).await;
+                assert!(next.is_err(), "the log goes on with {next:?}");
+            }
+            assert!(nodes[0].publish(6, "another").await.is_err());
+        };
+        tokio::time::timeout(Duration::from_secs(60), story).await.unwrap();
+        tokio::join!(nodes[0].stop(), nodes[1].stop());
+    }
+    for config in configs {
+        assert_eq!(config.opening().unwrap(), Opening::Use);
+        assert_eq!(origin_of(&config), Origin::Own, "the node has had an epoch");
+    }
+    let unused = tempfile::tempdir().unwrap();
+    for config in lay_out(fixture, unused.path()) {
+        assert_eq!([origin_of(&config), origin_of(&config)], [origin; 2]);
+    }
+}
+
+/// The relay has lost its disk, and gets the fixture's blocks from the producer.
+async fn is_served(fixture: &str) {
+    let dir = tempfile::tempdir().unwrap();
+    let configs = lay_out(fixture, dir.path());
+    fs::remove_dir_all(&configs[1].data_dir).unwrap();
+    let nodes = configs.map(|config| Node::start(config).unwrap());
+    let story = async {
+        for height in 3..=6 {
+            nodes[1].delivered(height).await.unwrap();
+            assert_eq!(nodes[1].block(height).await.unwrap(), format!("block {height}"));
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), story).await.unwrap();
+    tokio::join!(nodes[0].stop(), nodes[1].stop());
+}
+
+fn origin_of(config: &Config) -> Origin {
+    let label = Label::new(config.roster.network_id(), config.identity.key());
+    let (directory, _lock) = Directory::lock(&config.data_dir).unwrap();
+    Store::open(directory, label, RECORDS_KEPT, [0; 32]).unwrap().1.origin
+}
+
+#[tokio::test]
+async fn format_1_opens_whole() {
+    opens_whole("1", 1, Origin::Copies).await;
+}
+
+#[tokio::test]
+async fn format_3_opens_whole() {
+    opens_whole("3", 3, Origin::Copies).await;
+}
+
+#[tokio::test]
+async fn format_4_opens_whole() {
+    opens_whole("4", 4, Origin::Copies).await;
+}
+
+#[tokio::test]
+async fn format_5_opens_whole() {
+    opens_whole("5", 5, Origin::Copies).await;
+}
+
+#[tokio::test]
+async fn format_6_opens_whole() {
+    opens_whole("6", 6, Origin::Juries).await;
+}
+
+#[tokio::test]
+async fn format_6_with_blocks_of_format_5_keeps_the_earlier_origin() {
+    opens_whole("5-6", 6, Origin::Copies).await;
+}
+
+#[tokio::test]
+async fn format_7_opens_whole() {
+    opens_whole("7", 7, Origin::Own).await;
+}
+
+#[tokio::test]
+async fn blocks_of_formats_5_to_7_are_served_to_a_node_with_an_empty_disk() {
+    tokio::join!(is_served("5"), is_served("6"), is_served("7"));
+}

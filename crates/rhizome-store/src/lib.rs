@@ -1,0 +1,520 @@
+//! What a node keeps on disk, and the order of writes that makes a delivery happen exactly once.
+//!
+//! ```text
+//! deliveries.log, deliveries.mirror   what was delivered, missed, signed, pruned and cut off
+//! deliveries.stopped                  the node stopped cleanly, so the mirror has every record
+//! reserve                             space for rewriting the log on a full disk
+//! blocks/HEIGHT                       a block's bytes and manifests
+//! blocks/HEIGHT-HASH                  the same for a block that was asked for by hash
+//! blocks/HEIGHT-HASH.*                an unconfirmed block that is kept beside the window
+//! evidence/PRODUCER-HEIGHT            two conflicting things that one producer signed
+//! neighbours                          whom to dial first
+//! rates                               how fast the node's line was
+//! given-position                      empty; the node's host gives it the position
+//! entered                             the blocks whose heights the consensus has entered
+//! bulletins                           what the keepers have last signed of the position
+//! skips                               which skipped heights are proven to have no block
+//! epoch                               the witnesses in office, as this node knows them
+//! disowned                            the last roster in force, and the blocks that it disowned
+//! members                             who was in that roster
+//! roster                              the last roster that a client gave
+//! ```
+//!
+//! A block's bytes are synced before its record is written, and the record is synced before it
+//! enters the [`Ledger`], which is all that readers see. Every call blocks, and may come from any
+//! thread.
+//!
+//! So a delivery waits for two syncs in a row. All others overlap with those: its directory's and
+//! those of its early chunks, the mirror's, and other blocks'. Calls that reach the log at about the
+//! same time share its sync.
+//!
+//! Programs use `rhizome-node`. Whatever that does not export may change in any release.
+
+#![expect(missing_docs, reason = "most items are public only for `rhizome-node`")]
+#![allow(rustdoc::private_intra_doc_links, reason = "the comments are for those who read the code")]
+
+mod blocks;
+mod changes;
+mod disk;
+mod disowned;
+mod entry;
+mod epoch;
+mod given_roster;
+mod group_commit;
+mod ledger;
+mod log;
+mod migration;
+mod newest;
+mod outline;
+mod reading;
+mod record;
+#[cfg(test)]
+#[path = "../../../fuzz/replay.rs"]
+mod replay;
+mod reserve;
+mod rivals;
+mod set_aside;
+mod side_files;
+mod spare_names;
+#[cfg(test)]
+mod tests;
+#[cfg(all(fuzzing, not(test)))]
+#[allow(unused, reason = "the fuzz target needs only some of it")]
+pub mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use rhizome_mesh::{BlockName, PublicKey};
+use tokio::sync::watch;
+use tracing::{error, warn};
+
+use self::blocks::{Draft, Drafts};
+use self::disk::NEW;
+pub use self::disk::{Directory, Disk, Writable, Written};
+pub use self::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
+pub use self::given_roster::{Edition, GivenRoster, SaveError};
+use self::group_commit::{GroupCommit, Staged};
+use self::ledger::Conflict;
+pub use self::ledger::{Found, Ledger, RECORDS_KEPT};
+use self::log::{Log, Opened};
+pub use self::migration::Opening;
+use self::newest::Newest;
+pub use self::outline::Outline;
+pub use self::reading::{Condition, ReadError};
+use self::record::Record;
+pub use self::record::{Fact, Header, Label};
+use self::reserve::Reserve;
+pub use self::side_files::{EVIDENCE_PER_PRODUCER, Evidence};
+
+const BLOCKS: &str = "blocks";
+const EVIDENCE: &str = "evidence";
+/// A draft holds on to its chunks, so this bounds memory if a block is neither finished nor discarded.
+const MAX_DRAFTS: usize = 16;
+
+/// Why a data directory cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// Another node is running on the directory.
+    #[error("another process is using it")]
+    Locked,
+    /// The directory holds the blocks of a network with another name or MTU.
+    #[error("it belongs to another network")]
+    OtherNetwork,
+    /// The node with this key wrote the directory.
+    #[error("it belongs to the node with key {}", hex::encode(.0))]
+    OtherNode(PublicKey),
+    /// A later release has migrated the directory.
+    #[error("it is in format {0}, of a later release; run that, or start with an empty directory")]
+    Format(u32),
+    /// The file system refused.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// One node's durable state.
+///
+/// Locks are taken in this order: a height's draft, `rival_files`, `commits` or `log`, `reserve`,
+/// `ledger`, `unsound`.
+pub struct Store {
+    disk: Arc<dyn Disk>,
+    /// The key of this node's checksums.
+    owner: [u8; 32],
+    drafts: Drafts,
+    newest: Newest,
+    commits: GroupCommit,
+    log: Mutex<Log>,
+    reserve: Reserve,
+    /// Never held across I/O, so a reader does not wait for the disk.
+    ledger: Mutex<Ledger>,
+    /// The heights whose files are not known to be [`Condition::Sound`].
+    unsound: Mutex<BTreeMap<u64, Condition>>,
+    rival_files: Mutex<BTreeSet<BlockName>>,
+    /// The heights whose files may need removing once the floor has passed them.
+    leftovers: Mutex<BTreeSet<u64>>,
+    /// An append failed, so the log file may hold a record that the ledger does not. Until the log
+    /// is rewritten no block file is removed, because a restart would bring that record to life.
+    log_in_doubt: AtomicBool,
+    /// The last attempt to write `given-position` failed.
+    owes_given_position: AtomicBool,
+    /// What is wrong with each of the [`side_files`].
+    file_errors: Mutex<BTreeMap<&'static str, String>>,
+    gaps: AtomicU64,
+    appended: watch::Sender<()>,
+}
+
+impl Store {
+    /// Recovers whatever `disk` holds. The newest `history` records are kept for clients to resume
+    /// from. `salt` must be fresh randomness.
+    pub fn open(
+        disk: impl Disk + 'static,
+        label: Label,
+        history: u64,
+        salt: [u8; 32],
+    ) -> Result<(Self, Found), OpenError> {
+        let labels = Log::labels(&disk, label)?;
+        let (opening, noted) =
+            (Opening::of_labels(&labels, label), migration::noted_origin(&labels));
+        let mut label = Label { origin: noted.unwrap_or(label.origin), ..label };
+        let Opened { mut log, records, doubt } =
+            Log::open(&disk, label, history.div_ceil(2) as usize)?;
+        let (mut ledger, changed) = Ledger::replay(records, history, salt);
+        if noted.is_none() {
+            // A full disk may delay the new label until the first record.
+            label.origin = migration::infer_origin(&disk, opening, &ledger);
+            log.relabel(label);
+        }
+        let reserve = Reserve::open(&disk, &log, &ledger)?;
+        if let Opening::Migrate { from } = opening {
+            warn!("the data directory {opening}");
+            if migration::migrate(from, &mut ledger) {
+                reserve.rewrite(&disk, &mut log, &ledger)?;
+            } else {
+                log.distrust();
+            }
+        }
+        // A node whose disk is full must still start and relay, unless it would show records that are
+        // not durable. The next append tries again.
+        if (changed || log.needs_rewrite())
+            && let Err(error) = reserve.rewrite(&disk, &mut log, &ledger)
+        {
+            warn!(%error, "cannot rewrite the log");
+            doubt.map_or(Ok(()), Err)?;
+        }
+        let store = Self {
+            disk: Arc::new(disk),
+            owner: label.owner(),
+            drafts: Drafts::default(),
+            newest: Newest::default(),
+            commits: GroupCommit::new(ledger.clone()),
+            log: Mutex::new(log),
+            reserve,
+            ledger: Mutex::new(ledger),
+            unsound: Mutex::default(),
+            rival_files: Mutex::default(),
+            leftovers: Mutex::default(),
+            log_in_doubt: AtomicBool::new(false),
+            owes_given_position: AtomicBool::new(false),
+            file_errors: Mutex::default(),
+            gaps: AtomicU64::new(0),
+            appended: watch::Sender::new(()),
+        };
+        let epoch = store.recover_epoch()?;
+        let origin = store.log.lock().label().origin;
+        let found = Found { epoch, origin, ..store.take_stock()? };
+        if let Err(error) = store.reserve.keep(&*store.disk) {
+            warn!(%error, "cannot reserve space for the log; no block is stored until there is some");
+        }
+        Ok((store, found))
+    }
+
+    /// The ledger that a start would find. It writes nothing, and is safe beside a running node.
+    pub fn peek(disk: &dyn Disk, label: Label) -> io::Result<Ledger> {
+        Ok(Ledger::replay(Log::peek(disk, label)?, RECORDS_KEPT, [0; 32]).0)
+    }
+
+    pub fn disk(&self) -> &dyn Disk {
+        &*self.disk
+    }
+
+    fn take_stock(&self) -> io::Result<Found> {
+        let (neighbours, rates) = (self.remembered_neighbours(), self.remembered_rates());
+        let (was_given_position, entered) = (self.was_given_position(), self.remembered_entered());
+        let (bulletins, skips) = (self.remembered_bulletins(), self.remembered_skips());
+        let mut found = Found {
+            neighbours,
+            rates,
+            released: self.remembered_released(),
+            was_given_position,
+            entered,
+            bulletins,
+            skips,
+            ..Found::default()
+        };
+        let files = self.disk.list(BLOCKS)?;
+        // The last process may have ended during a repair.
+        for (name, _) in files.iter().filter(|(name, _)| name.ends_with(NEW)) {
+            let _ = self.disk.remove(&format!("{BLOCKS}/{name}"));
+        }
+        self.disk.sync_dir(BLOCKS)?;
+        self.rival_files
+            .lock()
+            .extend(files.iter().filter_map(|(name, _)| rivals::parse_file_name(name)));
+        self.remove_spent_rivals();
+        let lengths: BTreeMap<u64, u64> =
+            files.into_iter().filter_map(|(name, len)| Some((name.parse().ok()?, len))).collect();
+        self.ledger().retain_retired(|height| lengths.contains_key(&height));
+        let (delivered, signed): (Vec<Header>, Vec<Header>) = {
+            let ledger = self.ledger();
+            let delivered = ledger.heights().filter_map(|height| ledger.delivered(height));
+            (delivered.cloned().collect(), ledger.unfinished().cloned().collect())
+        };
+        (found.held, found.lost) = delivered.into_iter().partition(|header| {
+            lengths.get(&header.height).is_some_and(|&len| len > header.size as u64)
+        });
+        let unread = found.held.iter().map(|header| (header.height, Condition::Unread));
+        let lost = found.lost.iter().map(|header| (header.height, Condition::Damaged));
+        self.unsound.lock().extend(unread.chain(lost));
+        for header in signed {
+            match blocks::read_signed(&*self.disk, &header) {
+                Ok(bytes) => found.unfinished.push((header, bytes)),
+                Err(error) => {
+                    error!(header.height, %error, "a signed block is lost; publish the same bytes again");
+                    self.unsound.lock().insert(header.height, Condition::Damaged);
+                }
+            }
+        }
+        lengths.into_keys().for_each(|height| self.discard(height));
+        Ok(found)
+    }
+
+    /// What is durable. Hold the lock only briefly.
+    pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.ledger.lock()
+    }
+
+    /// Changes whenever the ledger gains a record.
+    pub fn subscribe(&self) -> watch::Receiver<()> {
+        self.appended.subscribe()
+    }
+
+    /// Writes parts of a block that is still arriving, so that little is left for its final sync.
+    /// It waits for no sync, and failure costs only that head start.
+    pub fn write_ahead(&self, height: u64, chunks: &[(usize, Bytes)]) {
+        self.drafts.with(height, |draft| {
+            if !self.file_is_needed(height) {
+                let _ = self.edit(height, draft, |draft| draft.write_ahead(&*self.disk, chunks));
+            }
+        });
+        self.drafts.beyond(MAX_DRAFTS).into_iter().for_each(|height| self.discard(height));
+    }
+
+    /// Forgets what was written ahead for a height.
+    pub fn discard(&self, height: u64) {
+        self.drafts.with(height, |draft| self.abandon(height, draft));
+    }
+
+    /// Makes a block that this node has signed durable. Only then may it be sent.
+    /// It refuses a second header for a height, whatever the caller believes. After an error, see
+    /// [`Self::may_have_signed`].
+    pub fn sign(&self, header: &Header, bytes: &Bytes) -> io::Result<()> {
+        let height = header.height;
+        let check = |ledger: &Ledger| {
+            ledger
+                .check_signing(header)
+                .map_err(refusal("another header was signed for this height"))
+        };
+        self.drafts.with(height, |draft| {
+            check(&self.ledger())?;
+            // A delivered block's file is repaired when the mesh has the manifests again.
+            if self.ledger().delivered(height).is_none() {
+                self.edit(height, draft, |draft| {
+                    draft.complete(std::slice::from_ref(bytes))?;
+                    draft.sync()
+                })?;
+                self.unsound.lock().remove(&height);
+            }
+            let recorded = self.commit(|staged| {
+                if check(staged.ledger())? {
+                    staged.push(Fact::Signed(header.clone()));
+                }
+                Ok(())
+            });
+            recorded.unwrap_or_else(|error| {
+                // A rewrite drops the record if it failed. Perhaps only a later one of its batch did.
+                let _ = self.make_room(&mut self.log.lock());
+                if matches!(check(&self.ledger()), Ok(false)) { Ok(()) } else { Err(error) }
+            })
+        })
+    }
+
+    /// Whether a restart might find a block of this node's own at a height, and send it. This does no I/O.
+    pub fn may_have_signed(&self, height: u64) -> bool {
+        self.log_in_doubt.load(Ordering::SeqCst) || self.ledger().own(height).is_some()
+    }
+
+    /// Stores a verified block as its height's own, and delivers it unless it was delivered as a
+    /// rival. If it is the height's own already, this only repairs its file. A block that has been
+    /// pruned is not stored again.
+    pub fn deliver(
+        &self,
+        header: &Header,
+        chunks: &[Bytes],
+        manifests: &[Bytes],
+    ) -> io::Result<()> {
+        let height = header.height;
+        self.drafts.with(height, |draft| {
+            let is_new = self.ledger().check_delivery(header);
+            if !is_new.map_err(refusal("another block was delivered at this height"))? {
+                if self.condition(header.name()) != Some(Condition::Sound) {
+                    self.repair(&blocks::file_name(height), header, chunks, manifests)?;
+                    self.unsound.lock().remove(&height);
+                }
+                return Ok(());
+            }
+            self.edit(height, draft, |draft| draft.finish(header, chunks, manifests))?;
+            self.unsound.lock().remove(&height);
+            *draft = None;
+            self.newest.insert(header, chunks);
+            let is_pruned = self.commit(|staged| {
+                let is_pruned = height <= staged.ledger().floor();
+                if !is_pruned {
+                    staged.push(staged.ledger().delivery(header.clone()));
+                }
+                is_pruned
+            })?;
+            if is_pruned {
+                self.abandon(height, draft);
+            }
+            self.remove_spent_rivals();
+            Ok(())
+        })
+    }
+
+    /// Replaces the file of a delivered block, at once and only with synced bytes. The old file may
+    /// be the last copy, if only a read of it failed. On a full disk, one whose bytes are wrong is overwritten.
+    fn repair(
+        &self,
+        name: &str,
+        header: &Header,
+        chunks: &[Bytes],
+        manifests: &[Bytes],
+    ) -> io::Result<()> {
+        let (new, _reserve) = (format!("{name}{NEW}"), self.reserve.keep(&*self.disk)?);
+        self.disk.remove(&new)?;
+        let replace = || {
+            Draft::create(&self.disk, &new)
+                .and_then(|mut draft| draft.finish(header, chunks, manifests))
+                .and_then(|()| self.disk.rename(&new, name))
+                .inspect_err(|_| drop(self.disk.remove(&new)))
+        };
+        match replace() {
+            Err(error) if disk::is_full(&error) && blocks::is_wrong(&*self.disk, name, header) => {
+                // Another writer may take space that is given up. A single chunk makes the shortest file.
+                let whole = [chunks.concat().into()];
+                let overwritten = Draft::create(&self.disk, name)
+                    .and_then(|mut draft| draft.finish(header, &whole, manifests));
+                // A file system that copies on write has room only once the file is gone.
+                overwritten.or_else(|_| self.disk.remove(name).and_then(|()| replace()))?;
+            }
+            result => result?,
+        }
+        self.disk.sync_dir(BLOCKS)
+    }
+
+    /// How many gaps have been recorded since the store was opened.
+    pub fn gaps(&self) -> u64 {
+        self.gaps.load(Ordering::Relaxed)
+    }
+
+    /// The work on the log that nobody waits for: syncing its mirror, and making room in it.
+    pub fn tidy(&self) -> io::Result<()> {
+        let mirror = self.log.lock().take_unsynced_mirror();
+        if let Some(mirror) = mirror {
+            mirror.sync().inspect_err(|_| self.log.lock().distrust())?;
+        }
+        self.make_room(&mut self.log.lock())?;
+        if self.owes_given_position.load(Ordering::SeqCst) {
+            self.remember_given_position()?;
+        }
+        // The next block would have to do this, and reports it if it fails.
+        let _ = self.reserve.keep(&*self.disk);
+        Ok(())
+    }
+
+    /// Tests whether a block of `len` bytes could be stored now.
+    pub fn probe(&self, len: usize) -> io::Result<()> {
+        self.tidy()?;
+        let (name, _reserve) = (format!("{BLOCKS}/probe{NEW}"), self.reserve.keep(&*self.disk)?);
+        let written = Draft::create(&self.disk, &name).and_then(|mut draft| {
+            draft.complete(&[vec![0; len].into()])?;
+            draft.sync()
+        });
+        written.and(self.disk.remove(&name))
+    }
+
+    /// Ends the store's life. The next start can then do with the mirror alone.
+    pub fn close(&self) -> io::Result<()> {
+        self.log.lock().close(&*self.disk)
+    }
+
+    fn commit<T>(&self, decide: impl FnOnce(&mut Staged) -> T) -> io::Result<T> {
+        self.commits.commit(decide, |records| self.append(&records), &self.ledger)
+    }
+
+    /// Makes records durable, and only then shows them.
+    fn append(&self, mut records: &[Record]) -> io::Result<()> {
+        let mut log = self.log.lock();
+        while !records.is_empty() {
+            self.make_room(&mut log)?;
+            let batch;
+            (batch, records) = records.split_at(records.len().min(log.room()));
+            log.append(&*self.disk, batch)
+                .inspect_err(|_| self.log_in_doubt.store(true, Ordering::SeqCst))?;
+            let mut ledger = self.ledger();
+            batch.iter().for_each(|record| ledger.push(record.clone()));
+            self.unsound.lock().retain(|&height, _| ledger.own(height).is_some());
+            self.reserve.follow(&log, &ledger);
+            drop(ledger);
+            let gaps = batch.iter().filter(|record| matches!(record.fact, Fact::Gap { .. }));
+            self.gaps.fetch_add(gaps.count() as u64, Ordering::Relaxed);
+            self.appended.send_replace(());
+        }
+        Ok(())
+    }
+
+    fn make_room(&self, log: &mut Log) -> io::Result<()> {
+        if log.needs_rewrite() {
+            let ledger = self.ledger().clone();
+            self.reserve.rewrite(&*self.disk, log, &ledger)?;
+            self.log_in_doubt.store(false, Ordering::SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Works on a height's draft, which is created if there is none and abandoned if the work fails.
+    fn edit(
+        &self,
+        height: u64,
+        draft: &mut Option<Draft>,
+        work: impl FnOnce(&mut Draft) -> io::Result<()>,
+    ) -> io::Result<()> {
+        // A record whose sync failed may be durable all the same, and may rely on the file, whose bytes
+        // this work may put in another order.
+        if self.log_in_doubt.load(Ordering::SeqCst) {
+            self.make_room(&mut self.log.lock())?;
+        }
+        let result = self.reserve.keep(&*self.disk).and_then(|_reserve| {
+            let create = || Draft::create(&self.disk, &blocks::file_name(height));
+            let opened = draft.take().map_or_else(create, Ok)?;
+            work(draft.insert(opened))
+        });
+        result.inspect_err(|_| self.abandon(height, draft))
+    }
+
+    fn abandon(&self, height: u64, draft: &mut Option<Draft>) {
+        *draft = None;
+        if self.file_is_needed(height) {
+            self.leftovers.lock().insert(height);
+        } else if let Err(error) = self.disk.remove(&blocks::file_name(height)) {
+            warn!(height, %error, "cannot remove a block file");
+            self.leftovers.lock().insert(height);
+        }
+    }
+
+    /// Whether a record relies on the height's file, which then only a whole block may replace.
+    /// That goes for a damaged one too: perhaps it was only the read that failed.
+    fn file_is_needed(&self, height: u64) -> bool {
+        let ledger = self.ledger();
+        ledger.own(height).or(ledger.retired(height)).is_some()
+            || self.log_in_doubt.load(Ordering::SeqCst)
+    }
+}
+
+fn refusal(message: &'static str) -> impl FnOnce(Conflict) -> io::Error {
+    move |Conflict| io::Error::new(io::ErrorKind::AlreadyExists, message)
+}

@@ -1,0 +1,65 @@
+//! The file `members`: the [`Outline`] of the last roster in force, with which a start compares its roster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use rhizome_mesh::{PublicKey, Roster};
+use serde::{Deserialize, Serialize};
+
+use super::{Disk, Store};
+
+const MEMBERS: &str = "members";
+const MAX_BYTES: usize = 16 << 20;
+
+type Lists = BTreeMap<PublicKey, BTreeSet<PublicKey>>;
+
+/// What the next roster is compared with.
+#[derive(Serialize, Deserialize)]
+pub struct Outline {
+    /// The number in the line `genesis`, or 0.
+    pub founded: u64,
+    pub members: BTreeSet<PublicKey>,
+    /// Each producer's `witnesses`, if the members cannot form epochs.
+    lists: Option<Lists>,
+}
+
+impl Outline {
+    pub fn of(roster: &Roster) -> Outline {
+        let producers = roster.producers().iter().map(|&id| roster.member(id));
+        let lists =
+            producers.map(|member| (member.key, member.witnesses.iter().copied().collect()));
+        Outline {
+            founded: roster.genesis().map_or(0, |genesis| genesis.epoch),
+            members: roster.ids().map(|id| roster.member(id).key).collect(),
+            lists: (!roster.has_epochs()).then(|| lists.collect()),
+        }
+    }
+
+    /// Without epochs, nothing makes new witnesses copy from the old ones.
+    pub fn can_hand_over_to(&self, next: &Outline) -> bool {
+        match (&self.lists, &next.lists) {
+            (None, None) => true,
+            (Some(old), Some(new)) => new.iter().all(|(producer, list)| match old.get(producer) {
+                Some(own) => own == list,
+                None => old.values().any(|other| other == list),
+            }),
+            _ => false,
+        }
+    }
+
+    /// A directory of an earlier release has none.
+    pub fn saved(disk: &dyn Disk) -> Option<Outline> {
+        toml::from_slice(&disk.read(MEMBERS, MAX_BYTES).ok()?).ok()
+    }
+}
+
+impl Store {
+    /// The caller syncs the directory.
+    pub(super) fn remember_outline(&self, roster: &Roster) -> io::Result<()> {
+        let text = toml::to_string(&Outline::of(roster)).map_err(io::Error::other)?;
+        if self.disk.read(MEMBERS, MAX_BYTES).is_ok_and(|file| file == text.as_bytes()) {
+            return Ok(());
+        }
+        self.disk.replace(MEMBERS, text.as_bytes())
+    }
+}

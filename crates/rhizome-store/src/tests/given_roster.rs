@@ -1,0 +1,52 @@
+//! The roster that a client gives, on a disk that fails.
+
+use super::fake_disk::{Failure, FakeDisk, Survivors};
+use crate::{Edition, GivenRoster, SaveError};
+
+fn roster(network: &str) -> GivenRoster {
+    let text = format!("network = \"{network}\"\n").repeat(20);
+    GivenRoster { replaces: Edition::of(b"network = 'file'"), text }
+}
+
+#[test]
+fn after_a_failure_at_any_step_a_start_finds_the_roster_that_the_answer_implies() {
+    let (old, new, mut answers) = (roster("old"), roster("new"), [0; 3]);
+    for (step, seed) in (0..8).flat_map(|step| (0..10).map(move |seed| (step, seed))) {
+        for failure in [Failure::Once, Failure::Forever] {
+            let disk = FakeDisk::default();
+            assert!(old.save(&disk).is_ok());
+            disk.fail_after(step, failure);
+            let (answer, allowed) = match new.save(&disk) {
+                Ok(()) => (0, vec![&new]),
+                Err(SaveError::NotSaved(_)) => (1, vec![&old]),
+                Err(SaveError::InDoubt(_)) => (2, vec![&old, &new]),
+            };
+            answers[answer] += 1;
+            disk.lose_power(if seed == 0 { Survivors::None } else { Survivors::Drawn(seed) });
+            let found = GivenRoster::read(&disk).unwrap().unwrap();
+            assert!(allowed.contains(&&found), "step {step}, seed {seed}, {failure:?}");
+        }
+    }
+    assert!(!answers.contains(&0), "{answers:?}");
+}
+
+#[test]
+fn every_changed_byte_and_every_shortening_is_an_error() {
+    let file = roster("one").to_bytes();
+    for place in 0..file.len() {
+        let mut changed = file.clone();
+        changed[place] ^= 1;
+        assert_eq!(
+            [GivenRoster::parse(&changed), GivenRoster::parse(&file[..place])],
+            [None, None]
+        );
+    }
+}
+
+#[test]
+fn only_another_value_makes_another_edition() {
+    let edition = |text: &str| Edition::of(text.as_bytes());
+    assert_eq!(edition("a = 1\nb = 'x'"), edition("\u{feff}# today\r\nb=\"x\"\r\n\r\na = 1\r\n"));
+    assert_ne!(edition("a = 1"), edition("a = 2"));
+    assert_ne!(edition("a = "), edition("b = "));
+}
