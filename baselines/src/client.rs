@@ -110,7 +110,7 @@ fn tell(at_us: u64, fact: Fact) -> Result<()> {
 }
 
 /// A broken client must fail the run, or it would pass for a slow network.
-fn spawn_or_die(work: impl FnOnce() -> Result<()> + Send + 'static) {
+pub fn spawn_or_die(work: impl FnOnce() -> Result<()> + Send + 'static) {
     thread::spawn(|| {
         if let Err(error) = work() {
             eprintln!("client failed: {error:#}");

@@ -26,7 +26,9 @@ pub fn run(args: &Args, plan: &Plan) -> Result<ExitCode> {
     let tuning = match &args.system {
         System::Gossipsub(settings) => settings.host(),
         System::Shards(settings) => settings.host(),
-        System::Kadcast(_) => host::Tuning { pace: true, ..host::Tuning::default() },
+        System::Kadcast(_) | System::Raptorcast(_) => {
+            host::Tuning { pace: true, ..host::Tuning::default() }
+        }
     };
     let first_block = plan.blocks[0].at;
     let skipped = first_block.saturating_sub(Duration::from_secs(args.warmup_s));

@@ -1,7 +1,8 @@
 //! Runs another broadcast system on the links, cities and blocks of one of Rhizome's plans.
 //!
 //! The [`driver`] gives each node a [`host`] of its own and joins the hosts with the [`shaper`].
-//! Each host runs this program again as a [`client`] of [`shards`], [`gossipsub`] or [`kadcast`].
+//! Each host runs this program again as a [`client`] of [`shards`], [`gossipsub`], [`kadcast`] or
+//! [`raptorcast`].
 
 mod chunks;
 mod client;
@@ -9,6 +10,7 @@ mod driver;
 mod gossipsub;
 mod host;
 mod kadcast;
+mod raptorcast;
 mod shaper;
 mod shards;
 mod summary;
@@ -25,7 +27,7 @@ use crate::client::Client;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Runs Commonware's shards, gossipsub or Kadcast on a plan of Rhizome's lab. Needs Linux and root.
+/// Runs another broadcast system on a plan of Rhizome's lab. Needs Linux and root.
 #[derive(Parser)]
 #[command(args_override_self = true)]
 struct Args {
@@ -55,6 +57,8 @@ enum System {
     Gossipsub(gossipsub::Settings),
     /// The kadcast crate, over UDP with RaptorQ
     Kadcast(kadcast::Settings),
+    /// Our model of RaptorCast: two hops of erasure code, over UDP
+    Raptorcast(raptorcast::Settings),
 }
 
 fn main() -> anyhow::Result<ExitCode> {
@@ -71,6 +75,7 @@ fn main() -> anyhow::Result<ExitCode> {
         System::Shards(settings) => shards::run(settings, client)?,
         System::Gossipsub(settings) => runtime()?.block_on(gossipsub::run(settings, client))?,
         System::Kadcast(settings) => runtime()?.block_on(kadcast::run(settings, client))?,
+        System::Raptorcast(settings) => raptorcast::run(settings, &client)?,
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -46,3 +46,13 @@ fn shards_deliver_under_loss_and_fewer_are_sent_if_more_are_needed() -> Result<(
     assert!(figure(&shipped, "received_ratio")? > 1.5 * figure(&tuned, "received_ratio")?);
     Ok(())
 }
+
+#[test]
+#[ignore = "needs root"]
+fn raptorcast_delivers_only_with_redundancy_for_the_loss_of_both_hops() -> Result<()> {
+    let shipped = run("--loss 0.3 raptorcast")?;
+    assert_eq!(shipped["delivered"], 6);
+    assert!(figure(&shipped, "latency_ms")? > 400.0);
+    assert_eq!(run("--loss 0.3 --wait-s 4 raptorcast --redundancy 1.5")?["delivered"], 0);
+    Ok(())
+}
