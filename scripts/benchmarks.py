@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plays the benchmarks, and writes their figures into docs/testing.md and README.md.
 
-    just benchmarks --cities rtt.csv            # builds, plays and writes: 75 minutes on eight cores
+    just benchmarks --cities rtt.csv            # builds, plays and writes: half an hour on 32 cores
 
 To share the runs among machines that do nothing else:
 
@@ -20,10 +20,8 @@ import subprocess
 import sys
 import time
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from statistics import median
 
 ROOT = Path(__file__).resolve().parent.parent
 NEVER = float("inf")
@@ -31,49 +29,38 @@ NEVER = float("inf")
 # Each producer comes with its own seed. Nothing may be tuned on these.
 PRODUCERS = {"Frankfurt": 901, "Washington": 902, "Singapore": 903, "Sydney": 904}
 RIVAL_PRODUCERS = {"Frankfurt": 1, "Tokyo": 2, "Washington": 3}
-NETWORKS = [(100, 0.3), *((mbit, loss) for mbit in (300, 1000, 10000) for loss in (0, 0.01, 0.05, 0.3))]
-ROTATION_NETWORKS = [(300, 0.2), (1000, 0.01)]
-RIVAL_NETWORKS = [(mbit, loss) for mbit in (300, 1000) for loss in (0, 0.05, 0.3)]
+# What the systems are compared on: each load's heading, and the lab's arguments.
+LOADS = {
+    "lossy": ("300 Mbit/s, 30 % loss", "baselines/scenario.toml --mbit 300 --loss 0.3"),
+    "clean": ("1 Gbit/s, no loss", "baselines/scenario.toml --mbit 1000 --loss 0"),
+    "fast": ("Fast leader", "baselines/fast-leader.toml"),
+}
 RIVALS = tomllib.loads((ROOT / "baselines/settings.toml").read_text())
 SYSTEMS = ["Rhizome", *RIVALS]
-# The aim, in ms above the physical limit.
-NEAR_THE_LIMIT = 200
 
 
 @dataclass
 class Job:
-    """Runs that one machine plays, so that it can compare them or fill its cores with them."""
+    """Runs that one machine plays, so that it can compare them."""
 
     section: str
-    # About how long they take on eight cores, to deal the jobs evenly.
+    # About how long they take, to deal the jobs evenly.
     seconds: int
     # Each run's name within the section, and its command.
     runs: dict[tuple, str]
-    at_once: bool = False
 
 
 def jobs():
-    def simulation(scenario, city, flags):
-        return f"rhizome sim scenarios/{scenario}.toml {flags} --producer-city {city} --seed {PRODUCERS[city]} --hollow"
-
-    for city in PRODUCERS:
-        yield Job("target", 180, {(city,): simulation("target", city, "--nodes 3000 --blocks 6")})
-    for section, scenario, blocks, networks, seconds in [
-        ("networks", "target", 3, NETWORKS, 100),
-        ("rotation", "regression/fast-rotation", 20, ROTATION_NETWORKS, 300),
-    ]:
-        for mbit, loss in networks:
-            flags = f"--nodes 1000 --blocks {blocks} --mbit {mbit} --loss {loss}"
-            runs = {(mbit, loss, city): simulation(scenario, city, flags) for city in PRODUCERS}
-            yield Job(section, seconds, runs, at_once=True)
-    for mbit, loss in RIVAL_NETWORKS:
+    for city, seed in PRODUCERS.items():
+        flags = f"--nodes 3000 --blocks 6 --producer-city {city} --seed {seed} --hollow"
+        yield Job("target", 180, {(city,): f"rhizome sim scenarios/target.toml {flags}"})
+    for load, (_, arguments) in LOADS.items():
         for city, seed in RIVAL_PRODUCERS.items():
-            lab = f"baselines/scenario.toml --mbit {mbit} --loss {loss} --producer-city {city} --seed {seed}"
-            runs = {(mbit, loss, city, "Rhizome"): f"rhizome devnet {lab}"}
+            lab = f"{arguments} --producer-city {city} --seed {seed}"
+            runs = {(load, city, "Rhizome"): f"rhizome devnet {lab}"}
             for system, settings in RIVALS.items():
-                flags = settings.get(f"{mbit} {loss}") or settings["any"]
-                runs[mbit, loss, city, system] = f"baseline {lab} {flags}"
-            yield Job("rivals", 115 if loss == 0.3 else 100, runs)
+                runs[load, city, system] = f"baseline {lab} {settings.get(load) or settings['any']}"
+            yield Job("rivals", 120, runs)
 
 
 def deal(jobs, parts):
@@ -103,8 +90,6 @@ def play_run(options, job, name):
     # `baseline` takes the lab's options before the name of its system.
     at = 1 + next(at for at, word in enumerate(words) if word.endswith(".toml"))
     words[at:at] = ["--json", *(["--cities", options.cities.resolve()] if options.cities else [])]
-    if job.at_once:
-        words += ["--threads", str(max(1, os.cpu_count() // len(job.runs)))]
     began = time.monotonic()
     run = subprocess.run([getattr(options, program).resolve(), *words], cwd=ROOT, capture_output=True, text=True)
     return {
@@ -123,10 +108,10 @@ def play(options):
     part, parts = map(int, options.part.split("/")) if options.part else (1, 1)
     wanted = [job for job in jobs() if not options.only or job.section in options.only]
     for job in deal(wanted, parts)[part - 1]:
-        with ThreadPoolExecutor(len(job.runs) if job.at_once else 1) as pool:
-            for result in pool.map(lambda name: play_run(options, job, name), job.runs):
-                print(json.dumps(result), flush=True)
-                yield result
+        for name in job.runs:
+            result = play_run(options, job, name)
+            print(json.dumps(result), flush=True)
+            yield result
 
 
 def machine():
@@ -141,8 +126,10 @@ class Results:
         self.by_name = {(result["section"], *result["run"]): result for result in self.all}
         if len(self.by_name) < len(self.all):
             raise SystemExit("a run is there twice")
-        if len({(result["commit"], result["map"]) for result in self.all}) != 1:
-            raise SystemExit("the results must be of one commit and one map")
+        origins = {(result["section"], result["commit"]) for result in self.all}
+        self.commits = dict(origins)
+        if len(self.commits) < len(origins) or len({result["map"] for result in self.all}) != 1:
+            raise SystemExit("the results must be of one map, and each section's of one commit")
 
     def get(self, *name):
         """A run's figures, or None if it has none."""
@@ -171,10 +158,6 @@ def broken(results):
     return ", ".join(f"**`{name}`**" for name in names) or ("none" if any(results) else "")
 
 
-def network(mbit, loss):
-    return f"{mbit:,} Mbit/s, {loss * 100:g} % loss"
-
-
 def table(headings, rows):
     return "\n".join("| " + " | ".join(row) + " |" for row in [headings, ["---"] * len(headings), *rows])
 
@@ -183,7 +166,8 @@ def origin(results):
     first = results.all[0]
     missing = sum(results.get(job.section, *name) is None for job in jobs() for name in job.runs)
     note = f" **{missing} runs failed or were not made.**" if missing else ""
-    return f"These figures are of commit `{first['commit']}`, on the {first['map']} map.{note}"
+    simulated, real = (results.commits.get(section) for section in ("target", "rivals"))
+    return f"The simulations are of commit `{simulated}` and the comparison of `{real}`, on the {first['map']} map.{note}"
 
 
 def target(results):
@@ -195,99 +179,37 @@ def target(results):
     return table(["Producer", "p50", "p99", "max", "Limit", "Received", "Sent", "Mixed", "Broken"], map(row, PRODUCERS))
 
 
-def against_the_limit(results, section, networks):
-    def cell(result):
-        if result is None or result["p99"] is None:
-            return ms(result, "p99")
-        excess = result["p99"] - result["bound"]
-        text = f"{ms(result, 'p99')} (+{excess:,.0f})"
-        return f"**{text}**" if excess > NEAR_THE_LIMIT else text
-
-    def row(mbit, loss):
-        runs = [results.get(section, mbit, loss, city) for city in PRODUCERS]
-        return [network(mbit, loss), *map(cell, runs), span(runs, "received", ".2f"), broken(runs)]
-
-    return table(["Network", *PRODUCERS, "Received", "Broken"], [row(*it) for it in networks])
+def rival_runs(results, load, system):
+    return [results.get("rivals", load, city, system) for city in RIVAL_PRODUCERS]
 
 
-def rival_runs(results, mbit, loss, system):
-    return [results.get("rivals", mbit, loss, city, system) for city in RIVAL_PRODUCERS]
+def p99(run):
+    return time_of(run, "p99") if run else NEVER
 
 
-def lowest(results, mbit, loss, city, key):
-    """The system with the lowest figure on one seed."""
-    runs = {system: results.get("rivals", mbit, loss, city, system) for system in SYSTEMS}
-    return min(filter(runs.get, runs), key=lambda system: time_of(runs[system], key), default=None)
+def rivals(results):
+    def cell(load, system):
+        lowest = [min(map(p99, runs)) for runs in zip(*(rival_runs(results, load, other) for other in SYSTEMS))]
+        runs = zip(rival_runs(results, load, system), lowest)
+        return "; ".join(f"**{ms(run, 'p99')}**" if p99(run) == best else ms(run, "p99") for run, best in runs)
 
-
-def rival_times(results, key):
-    def cell(mbit, loss, system):
-        runs = zip(RIVAL_PRODUCERS, rival_runs(results, mbit, loss, system))
-        return "; ".join(
-            f"**{ms(run, key)}**" if lowest(results, mbit, loss, city, key) == system else ms(run, key)
-            for city, run in runs
-        )
-
-    rows = [[network(*it), *(cell(*it, system) for system in SYSTEMS)] for it in RIVAL_NETWORKS]
-    return table([f"{key}, ms", *SYSTEMS], rows)
-
-
-def rival_bytes(results):
-    rows = [
-        [network(*it), *(span(rival_runs(results, *it, system), "received", ".2f") for system in SYSTEMS)]
-        for it in RIVAL_NETWORKS
-    ]
-    return table(["Received", *SYSTEMS], rows)
-
-
-def rival_notes(results):
-    notes = []
-    for key in ("p50", "p99"):
-        lost = {
-            network(*it): sum(lowest(results, *it, city, key) not in ("Rhizome", None) for city in RIVAL_PRODUCERS)
-            for it in RIVAL_NETWORKS
-        }
-        where = "; ".join(f"{name} ({count} of {len(RIVAL_PRODUCERS)} runs)" for name, count in lost.items() if count)
-        notes.append(f"**A rival had the lower {key}** at {where}." if where else f"No rival had a lower {key}.")
-    runs = [it for it in results.all if it["section"] == "rivals" and "error" not in it]
-    ours = [it for it in runs if it["run"][-1] == "Rhizome"]
-    notes.append(f"A Rhizome node took {span(ours, 'cpu_ms', '.0f')} ms of CPU a block.")
-    notes += [f"Rhizome broke {broken([it])} at {network(*it['run'][:2])}, from {it['run'][2]}." for it in ours if it["broken"]]
-    notes.append(f"The machine had {', or '.join(sorted({it['machine'] for it in runs}))}.")
-    notes.append(f"It fell behind at times in {sum(bool(it['warnings']) for it in ours)} of Rhizome's {len(ours)} runs.")
-    for system in RIVALS:
-        theirs = [it for it in runs if it["run"][-1] == system]
-        busy, late = span(theirs, "machine_busy", ".0%"), span(theirs, "mean_late_ms", ".1f")
-        notes.append(f"{system}: the machine was {busy} busy, and the mean packet {late} ms late.")
-    return "\n".join(f"- {note}" for note in notes)
-
-
-def headline(results):
-    runs = [results.get("target", city) for city in PRODUCERS]
-    rows = [[name, *(ms(run, key) for run in runs)] for name, key in [("p99", "p99"), ("Physical limit", "bound")]]
-    return table(["ms, with the producer in", *PRODUCERS], rows)
+    rows = [[system, *(cell(load, system) for load in LOADS)] for system in SYSTEMS]
+    return table(["p99, ms", *(heading for heading, _ in LOADS.values())], rows)
 
 
 def strongest_rival(results):
-    def middle(mbit, loss, system, key):
-        runs = list(filter(None, rival_runs(results, mbit, loss, system)))
-        return median(time_of(run, key) for run in runs) if runs else NEVER
+    def best(load, systems):
+        middles = (sorted(rival_runs(results, load, system), key=p99)[len(RIVAL_PRODUCERS) // 2] for system in systems)
+        return min(middles, key=p99)
 
-    def cell(time, other):
-        text = "no result" if time == NEVER else f"{time:,.0f}"
-        return f"**{text}**" if time < other else text
+    def cell(load, systems):
+        run = best(load, systems)
+        return f"**{ms(run, 'p99')}**" if run is best(load, SYSTEMS) else ms(run, "p99")
 
-    def row(mbit, loss):
-        ours, theirs, names = [], [], {}
-        for key in ("p50", "p99"):
-            best, rival = min((middle(mbit, loss, system, key), system) for system in RIVALS)
-            own = middle(mbit, loss, "Rhizome", key)
-            ours.append(cell(own, best))
-            theirs.append(cell(best, own))
-            names[rival] = None
-        return [network(mbit, loss), *map(" / ".join, (ours, theirs, names))]
-
-    return table(["p50 / p99, ms", "Rhizome", "The strongest rival", "which is"], [row(*it) for it in RIVAL_NETWORKS])
+    groups = {system: [system] for system in SYSTEMS if system.startswith(("Rhizome", "RaptorCast"))}
+    groups["Best of Commonware's shards, gossipsub and Kadcast"] = [system for system in SYSTEMS if system not in groups]
+    rows = [[name, *(cell(load, systems) for load in LOADS)] for name, systems in groups.items()]
+    return table(["p99, ms", *(heading for heading, _ in LOADS.values())], rows)
 
 
 def write(results):
@@ -295,12 +217,7 @@ def write(results):
     parts = {
         "origin": origin(results),
         "target": target(results),
-        "networks": against_the_limit(results, "networks", NETWORKS),
-        "rotation": against_the_limit(results, "rotation", ROTATION_NETWORKS),
-        "rivals": "\n\n".join(
-            [rival_times(results, "p99"), rival_times(results, "p50"), rival_bytes(results), rival_notes(results)]
-        ),
-        "headline": headline(results),
+        "rivals": rivals(results),
         "strongest-rival": strongest_rival(results),
     }
     for page in (ROOT / "docs/testing.md", ROOT / "README.md"):
