@@ -11,8 +11,7 @@ pub enum GeometryError {
     /// The width is zero, or above [`MAX_WIDTH`](crate::MAX_WIDTH).
     #[error("a piece width of {0} elements is out of range")]
     Width(usize),
-    /// They would be over [`MAX_PARITY`](crate::MAX_PARITY) or a third of the block, or its pieces
-    /// are too narrow to have any.
+    /// They would be more than [`max_parity`](crate::Geometry::max_parity).
     #[error("this block cannot have {0} parity generations")]
     Parity(usize),
 }

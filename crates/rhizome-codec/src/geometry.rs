@@ -10,13 +10,16 @@ use crate::{Coefficients, GeometryError};
 pub const GENERATION_PIECES: usize = 32;
 
 /// The longest block, in bytes.
-pub const MAX_BLOCK_LEN: usize = 64 << 20;
+pub const MAX_BLOCK_LEN: usize = 128 << 20;
 
 /// The most elements in a piece: enough to fill a 9,000-byte jumbo frame.
 pub const MAX_WIDTH: usize = 280;
 
-/// The most parity generations in a block.
+/// The most parity generations in a block of up to 8 MiB. A larger one may have that many for each 8 MiB.
 pub const MAX_PARITY: usize = 64;
+const BYTES_PER_PARITY: usize = (8 << 20) / MAX_PARITY;
+/// Beyond [`MAX_PARITY`] the number goes in steps of this, so that it fits [one byte](Geometry::parity_byte).
+const PARITY_STEP: usize = 8;
 
 /// A narrower piece may have no room for a generation's commitments and their signature.
 const MIN_PARITY_WIDTH: usize = 35;
@@ -46,18 +49,30 @@ impl Geometry {
     }
 
     /// Adds parity generations. Each source generation then gives up one piece, to leave room in
-    /// the parity generations for its note.
+    /// the parity generations for its note. Beyond [`MAX_PARITY`] their number is rounded up to a multiple of 8.
     pub fn with_parity(self, parity: usize) -> Result<Self, GeometryError> {
         if parity > self.max_parity() {
             return Err(GeometryError::Parity(parity));
         }
-        Ok(Self { parity, ..self })
+        Ok(Self { parity: parity.next_multiple_of(parity_step(parity)), ..self })
+    }
+
+    /// The number of parity generations, as a header gives it.
+    pub fn parity_byte(&self) -> u8 {
+        (self.parity.min(MAX_PARITY) + self.parity.saturating_sub(MAX_PARITY) / PARITY_STEP) as u8
+    }
+
+    /// Adds the parity generations that [`parity_byte`](Self::parity_byte) stands for.
+    pub fn with_parity_byte(self, byte: u8) -> Result<Self, GeometryError> {
+        let byte = usize::from(byte);
+        self.with_parity(byte.min(MAX_PARITY) + byte.saturating_sub(MAX_PARITY) * PARITY_STEP)
     }
 
     /// The most parity generations that a block of this length and width may have.
     pub fn max_parity(&self) -> usize {
-        let most = (self.block_len / self.parity_len() / 3).min(MAX_PARITY);
-        if self.width >= MIN_PARITY_WIDTH { most } else { 0 }
+        let third = self.block_len / self.parity_len() / 3;
+        let most = third.min(MAX_PARITY.max(self.block_len / BYTES_PER_PARITY));
+        if self.width >= MIN_PARITY_WIDTH { most - most % parity_step(most) } else { 0 }
     }
 
     /// The greatest width whose pieces fit in so many bytes, even with the widest coefficients.
@@ -118,6 +133,10 @@ impl Geometry {
     pub(crate) fn parity_len(&self) -> usize {
         GENERATION_PIECES * piece_capacity(self.width) / RUN_BYTES * RUN_BYTES
     }
+}
+
+fn parity_step(parity: usize) -> usize {
+    if parity > MAX_PARITY { PARITY_STEP } else { 1 }
 }
 
 /// Block bytes in one source piece. The group order is just above 2^252, so an element holds 31½.

@@ -157,7 +157,7 @@ impl Header {
         bytes.put_u64(self.previous.0);
         bytes.put_u32(self.geometry.block_len() as u32);
         bytes.put_u16(self.geometry.width() as u16 | flags);
-        bytes.put_u8(self.geometry.parity_count() as u8);
+        bytes.put_u8(self.geometry.parity_byte());
         bytes.put_u32(self.pace.as_micros() as u32);
         bytes.put_slice(&self.generators);
         bytes.put_slice(&self.hash.0);
@@ -178,7 +178,7 @@ fn parse_geometry(rest: &mut &[u8]) -> Result<(Geometry, u16), Malformed> {
     let (len, width, parity) = (rest.try_get_u32()?, rest.try_get_u16()?, rest.try_get_u8()?);
     let flags = width & (HAS_GROUPS | HAS_SIGNER);
     let geometry = Geometry::new(len as usize, (width & !flags).into());
-    let geometry = geometry.and_then(|geometry| geometry.with_parity(parity.into()));
+    let geometry = geometry.and_then(|geometry| geometry.with_parity_byte(parity));
     Ok((geometry.map_err(|_| Malformed)?, flags))
 }
 

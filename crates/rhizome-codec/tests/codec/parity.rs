@@ -170,5 +170,25 @@ fn a_header_cannot_ask_for_parity_out_of_proportion() {
         geometry.with_parity(most).unwrap().parity_count()
     };
     assert_eq!([1, 3 * 42_304 - 1, 3 * 42_304].map(|len| most(len, WIDTH)), [0, 0, 1]);
-    assert_eq!([34, 35].map(|width| most(MAX_BLOCK_LEN, width)), [0, MAX_PARITY]);
+    assert_eq!([34, 35].map(|width| most(MAX_BLOCK_LEN, width)), [0, 16 * MAX_PARITY]);
+    assert_eq!([8 << 20, (9 << 20) - 1, 9 << 20].map(|len| most(len, 35)), [64, 64, 72]);
+}
+
+#[test]
+fn every_number_of_parity_generations_fits_a_byte() {
+    let largest = Geometry::new(MAX_BLOCK_LEN, WIDTH).unwrap();
+    for parity in 0..=largest.max_parity() {
+        let geometry = largest.with_parity(parity).unwrap();
+        assert!((parity..parity + 8).contains(&geometry.parity_count()));
+        assert_eq!(largest.with_parity_byte(geometry.parity_byte()), Ok(geometry));
+        assert!(parity > MAX_PARITY || usize::from(geometry.parity_byte()) == parity);
+    }
+}
+
+#[test]
+fn the_parity_of_the_largest_block_stands_in_for_as_many_sources() {
+    let rng = &mut rng(8);
+    let coded = Coded::new(WIDTH, 3272, 777, 1016, rng);
+    coded.assert_restores(&sample(rng, 3272, 1016).into_vec());
+    coded.assert_restores(&[3271]);
 }

@@ -12,7 +12,10 @@ use super::connections::Connection;
 /// How long a request waits for room.
 const PATIENCE: Duration = Duration::from_secs(4);
 
-struct Room(Arc<Semaphore>);
+struct Room {
+    free: Arc<Semaphore>,
+    bytes: usize,
+}
 
 /// The room for uploads, or that for downloads. A client may keep its part of `main` however slow it is. While that is
 /// full, a transfer begins in `spare` and goes on waiting for `main`. If that wait fails before the transfer has
@@ -37,12 +40,13 @@ pub enum Lease {
 
 impl Room {
     fn new(bytes: usize) -> Self {
-        Self(Arc::new(Semaphore::new(bytes)))
+        Self { free: Arc::new(Semaphore::new(bytes)), bytes }
     }
 
-    /// `None` if no room comes free in time.
+    /// `None` if no room comes free in time. A transfer that is larger than the room takes all of it.
     fn take(&self, bytes: usize) -> impl Future<Output = Option<OwnedSemaphorePermit>> + use<> {
-        let permit = timeout(PATIENCE, self.0.clone().acquire_many_owned(bytes as u32));
+        let bytes = bytes.min(self.bytes) as u32;
+        let permit = timeout(PATIENCE, self.free.clone().acquire_many_owned(bytes));
         async { permit.await.ok()?.ok() }
     }
 }
