@@ -319,3 +319,103 @@ fn the_real_check_of_evidence_agrees_with_the_model_on_blocks_of_one_segment() {
         }
     }
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum RelayFlaw {
+    DeliversAStreamUnhashed,
+    ShowsABeginningUnhashed,
+    KeepsTheBeginningOfAnotherBlock,
+}
+
+/// A node at one height, whose one transfer grows with the segments of a stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Relay {
+    /// The stream's nonce, its newest header, and the bytes that the producer has committed to under that nonce.
+    transfer: Option<(u8, Segment, Prefix)>,
+    /// What an early reader holds.
+    shown: Option<Prefix>,
+    delivered: Option<(Segment, Prefix)>,
+}
+
+impl Relay {
+    /// All that can happen next, if the producer signs every header under two nonces and commits to any bytes.
+    fn steps(self, headers: &[Segment], flaw: Option<RelayFlaw>) -> Vec<Relay> {
+        if self.delivered.is_some() {
+            return Vec::new();
+        }
+        // A stall, an eviction or a restart.
+        let mut next = vec![Relay::default()];
+        for (&header, nonce) in headers.iter().flat_map(|header| [(header, 0), (header, 1)]) {
+            match self.transfer {
+                Some((_, newest, _)) if newest.is_last => {}
+                Some((known, newest, bytes))
+                    if known == nonce && header.through.len > newest.through.len =>
+                {
+                    next.push(Relay { transfer: Some((nonce, header, bytes)), ..self });
+                }
+                Some(_) if !header.is_last => {}
+                _ => {
+                    let keeps = flaw == Some(RelayFlaw::KeepsTheBeginningOfAnotherBlock);
+                    let shown = self.shown.filter(|_| keeps);
+                    let open =
+                        |bytes| Relay { transfer: Some((nonce, header, bytes)), shown, ..self };
+                    next.extend(Prefix::all().filter(|bytes| bytes.len == LONGEST).map(open));
+                }
+            }
+        }
+        if let Some((_, header, bytes)) = self.transfer {
+            let bytes = bytes.cut(header.through.len);
+            let passes = |unhashed| bytes == header.through || flaw == Some(unhashed);
+            if header.is_last && passes(RelayFlaw::DeliversAStreamUnhashed) {
+                next.push(Relay { delivered: Some((header, bytes)), ..self });
+            } else if !header.is_last && passes(RelayFlaw::ShowsABeginningUnhashed) {
+                next.push(Relay { shown: Some(bytes), ..self });
+            }
+        }
+        next
+    }
+}
+
+/// Whether every delivery is its header's block and begins with what was shown, and only signed bytes are shown.
+fn relays_are_right(headers: &[Segment], flaw: Option<RelayFlaw>) -> bool {
+    let (mut seen, mut open) = (BTreeSet::new(), vec![Relay::default()]);
+    while let Some(state) = open.pop() {
+        open.extend(state.steps(headers, flaw).into_iter().filter(|&next| seen.insert(next)));
+    }
+    assert!(seen.iter().any(|state| state.delivered.is_some() && state.shown.is_some()));
+    seen.iter().all(|state| {
+        let is_signed = |shown| headers.iter().any(|header| header.through == shown);
+        let is_right = |(header, bytes): (Segment, Prefix)| {
+            header.is_true_of(bytes)
+                && state.shown.is_none_or(|shown| bytes.cut(shown.len) == shown)
+        };
+        state.shown.is_none_or(is_signed) && state.delivered.is_none_or(is_right)
+    })
+}
+
+#[test]
+fn a_transfer_that_grows_delivers_the_last_headers_block_or_withdraws_its_beginning() {
+    use RelayFlaw::*;
+    let headers = all_segments().into_iter().filter(|header| (header.start, header.pace) == (0, 1));
+    let all = Vec::from_iter(headers);
+    let some = Vec::from_iter(all.iter().copied().filter(|header| header.through.bits & 1 == 0));
+    assert!(relays_are_right(&all, None) && relays_are_right(&some, None));
+    for flaw in [DeliversAStreamUnhashed, ShowsABeginningUnhashed, KeepsTheBeginningOfAnotherBlock]
+    {
+        assert!(!relays_are_right(&some, Some(flaw)), "{flaw:?}");
+    }
+}
+
+/// Witnesses hear only of last headers, so they give a producer that has lost its disk no segment back.
+#[test]
+fn a_lost_disk_can_contradict_a_broken_stream_but_no_block_that_witnesses_have() {
+    let may_contradict = |left: Segment| {
+        let state = Producer { written: left.is_last.then_some(left), ..Producer::default() };
+        Prefix::all().filter(|&block| !left.is_true_of(block)).any(|block| {
+            state.sign(Try { block, pace: 1, sent: 0, signed: None }, block.len, None).is_some()
+        })
+    };
+    for left in all_segments() {
+        assert_eq!(may_contradict(left), !left.is_last, "{left:?}");
+    }
+}
