@@ -15,6 +15,10 @@
 //!   the loss is random: the cuts are undone, and that much loss is excused for a while. PCC is built
 //!   on this experiment (Dong et al., 2015).
 //! - **Lapse.** A rate that no bottleneck has confirmed for a few seconds rises, used or not.
+//!
+//! A *rival* is a flow such as BBR, which keeps a queue full and takes whatever this node gives up. So beside one, no
+//! cut goes below twice the best recent throughput. A queue that stands for seconds ends that, because a line that
+//! has all but failed shows the same signs. See `journal/shares.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;

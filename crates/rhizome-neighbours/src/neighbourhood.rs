@@ -1,5 +1,8 @@
 //! All that a node knows of its neighbours regardless of any block. Every decision about a block
 //! reads it, and none changes it.
+//!
+//! Invariant: every belief about a neighbour expires, or is tested again by traffic that does not depend on it.
+//! Otherwise a disturbance could keep the node slow, and break `recovers`. Only a cut-off lasts, and it rests on proof.
 
 use std::time::Duration;
 

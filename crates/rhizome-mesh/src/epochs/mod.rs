@@ -8,6 +8,13 @@
 //! - A node tells of a record, and acts on it, only once its disk has synced it.
 //! - A node's epoch number never falls, and it gives no receipt in an epoch that it has left.
 //! - At most one child of an epoch ever has a witness in office.
+//!
+//! | Step | When |
+//! |---|---|
+//! | Founding | Over two thirds of the wished weight share the wish, unless a third of the members asked know of another epoch. A roster's `genesis` names the only epoch that may be founded. |
+//! | Moving on | A quorum in office and a quorum of the wished set share the wish. A newcomer counts once it has caught up. |
+//! | Following | A third of the node's witnesses or of its wished set name a later epoch, or of their predecessors during the handover. So newcomers that would be a quorum must first join without stake. |
+//! | Taking office | The witness has copied from a quorum of the old ones, or from a third of those in office. After an empty disk it needs sound witnesses that meet every quorum, and most of the others. |
 
 mod copy;
 mod epoch;
