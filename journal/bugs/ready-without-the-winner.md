@@ -1,6 +1,6 @@
 # A node that refuses the loser at a height is ready without the winner
 
-**Status:** partly fixed. **Found by:** reading the fix for [the new witnesses](heirs-hold-only-a-rival.md).
+**Status:** fixed. **Found by:** reading the fix for [the new witnesses](heirs-hold-only-a-rival.md).
 
 **How it showed.** Simulated, two producers signed one height, and one block was confirmed. A node whose host had cancelled the other said "ready" with no block there, and never fetched the winner.
 A node whose judge had ignored the loser was ready without the winner too. Neither denied the height.
@@ -36,11 +36,12 @@ Each of these showed in simulation, and has a test in the same file.
 
 Found by reading: an excuse covered a pin's votes as of any time before the survey began. A vote can come later and be as of such a time, so it now covers only those that had come.
 
-## Open
+## What the third fix missed
 
-A node that goes by its pins learns names only from them. If it refuses the loser, and half of its pins have stored that loser or refuse the winner, their votes make it ready without the winner.
-It fetches the winner after the next poll if another pin has it, and otherwise not until it hears the header. `a_follower_gets_the_winner_although_its_only_pin_holds_the_loser` is expected to fail.
-Waiting for whatever one pin names would let that pin keep the node unready. The cure is probably for a pin to survey its witnesses in turn, and pass on the name that most hold.
+A node that goes by its pins learnt names only from what they held. If it refused the loser, and half of its pins had stored that loser or refused the winner, their votes made it ready without the winner.
+
+A pin now asks those whom it goes by, and passes on the blocks that may have been confirmed ([tallies](../tallies.md)). Its vote counts only as of its latest tally that names no block of use. This replaces the survey of each pin.
+The tests are `a_follower_gets_the_winner_although_its_only_pin_holds_the_loser` and those after it.
 
 ## A fault of the fix
 

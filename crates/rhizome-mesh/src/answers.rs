@@ -12,7 +12,7 @@ use rhizome_multicast::transfer::{queue_feedback, ranks_at_rest};
 use rhizome_multicast::transfers::Transfers;
 use rhizome_multicast::uplink::Uplink;
 use rhizome_wire::header::SignedHeader;
-use rhizome_wire::names::{BlockName, Height};
+use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::Spans;
 use rhizome_wire::wire::{Feedback, Frame, Name, Names, NamesRequest, Post};
 
@@ -82,6 +82,16 @@ pub fn names(
     let mut page = request.answer((post, table.floor()), closed, names)?;
     request.add_proven(&mut page, table.proven());
     Some(page)
+}
+
+/// Gives the block for which this node's answers to polls list a height as held.
+pub fn held_at(inherited: &[BlockName], table: &Table) -> impl Fn(Height) -> Option<BlockHash> {
+    let holds = table.lists_as_held();
+    move |height| {
+        let own =
+            table.listed(height).filter(|entry| holds(entry)).map(|entry| entry.header.hash());
+        inherited.iter().find(|name| name.height == height).map(|name| name.hash).or(own)
+    }
 }
 
 /// Answers feedback on a block that has no transfer. Returns the block's header if the neighbour

@@ -11,8 +11,8 @@
 //! - A rival is sought only once over half have answered, so a node that is cut off with a loser does not take it.
 //! - A pin's rival is no vote. It is sought only after the first header's block, and never takes that header's place.
 //! - A cancel or the judge refuses one block. That ends the wait at a height only if over half hold refused ones, so
-//!   that no other can be confirmed. If fewer do, only their votes are excused. Pins cannot show as much, so they
-//!   are [asked after each vote](crate::rechecks) while the height is among the newest.
+//!   that no other can be confirmed. If fewer do, only their votes are excused. What pins hold cannot show as much, so
+//!   they are [asked with each poll](crate::rechecks) while the height is among the newest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,9 +21,10 @@ use rhizome_link::{PeerId, Time};
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::wire::{Names, NamesRequest, Post};
 
+use crate::canvass::Canvasses;
 use crate::gate::Gate;
 use crate::polls::{Holdings, Polls};
-use crate::rechecks::Rechecks;
+use crate::rechecks::{self, Rechecks};
 use crate::search::Searches;
 use crate::survey::Survey;
 use crate::table::{Entry, Table};
@@ -33,9 +34,9 @@ const MAX_SOUGHT: usize = 16;
 /// A survey also covers the awaited heights that are this near to the first, since one page names them all.
 const NEARBY: u64 = 10;
 /// A block may still be spreading, so those who have named none are asked once more after this time.
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(400);
+pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(400);
 /// How long a survey waits for over half to agree, before it goes by fewer.
-const SETTLE_AFTER: Duration = Duration::from_millis(800);
+pub(crate) const SETTLE_AFTER: Duration = Duration::from_millis(800);
 /// How long it waits for over half to answer.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 /// The wait after an inquiry that has brought no block. Each further one doubles the wait.
@@ -49,6 +50,8 @@ struct Inquiry {
     sought: Option<BlockHash>,
     /// The blocks that have been sought. Liars may name one that does not exist.
     tried: BTreeSet<BlockHash>,
+    /// How many blocks have been sought for a [lead](Rechecks::leads).
+    leads_tried: usize,
     failures: u32,
     retry_at: Time,
 }
@@ -74,6 +77,7 @@ pub(crate) struct Inquiries {
     /// There is one at a time, since members ration their answers.
     round: Option<Round>,
     rechecks: Rechecks,
+    pub canvasses: Canvasses,
     was_up_to_date: bool,
 }
 
@@ -98,8 +102,8 @@ impl Inquiries {
             }
         }
         self.by_height.retain(|height, inquiry| inquiry.sought.is_some() || stuck.contains(height));
-        let sought = self.by_height.values().filter(|inquiry| inquiry.sought.is_some()).count();
-        self.rechecks.handle_upkeep(now, stuck, own, polls);
+        self.rechecks.handle_upkeep(now, (stuck, own), &mut self.canvasses, polls);
+        self.canvasses.handle_upkeep(now, |height| self.rechecks.watches(height), polls);
         if self.round.is_some() || stuck.is_empty() {
             return;
         }
@@ -110,20 +114,44 @@ impl Inquiries {
         }
         let mut unwatched = stuck.to_vec();
         unwatched.retain(|&height| !self.rechecks.watches(height));
-        let mut heights = Vec::from_iter(self.rechecks.leads());
-        heights.extend(polls.awaited(now, &unwatched, !refused.is_empty()));
+        let mut heights = polls.awaited(now, &unwatched, !refused.is_empty());
         let inquiry = |height: &Height| self.by_height.get(height);
         heights.retain(|height| inquiry(height).is_none_or(|inquiry| inquiry.is_due(now)));
         heights.sort_by_key(|height| inquiry(height).map_or(0, |inquiry| inquiry.failures));
         let Some(&first) = heights.first() else { return };
         heights.retain(|height| height.0.abs_diff(first.0) <= NEARBY);
-        heights.truncate(MAX_SOUGHT.saturating_sub(sought));
+        heights.truncate(self.room());
         if let Some((&lowest, &highest)) = heights.iter().min().zip(heights.iter().max()) {
             // Another kind of survey may begin in the same instant, and must not share the stamp.
             let survey = Survey::new(!polls.stamp(now), lowest..=highest);
-            self.rechecks.record_inquiry(&heights);
             self.round = Some(Round { survey, heights, began: now, has_asked_again: false });
         }
+    }
+
+    /// How many more blocks may be sought.
+    fn room(&self) -> usize {
+        let busy = self.by_height.values().filter(|inquiry| inquiry.sought.is_some());
+        MAX_SOUGHT.saturating_sub(busy.count())
+    }
+
+    /// Gives the blocks to search for, of those that pins name at the heights of refused ones.
+    pub fn follow_leads(
+        &mut self,
+        now: Time,
+        polls: &Polls,
+        table: &mut Table,
+        gate: &mut Gate,
+    ) -> Vec<BlockName> {
+        let room = self.room();
+        let begin = |lead: (Height, Duration)| {
+            let inquiry = Some(self.by_height.entry(lead.0).or_default())
+                .filter(|inquiry| inquiry.is_due(now))?;
+            let own = Holdings { table, gate };
+            let choice = rechecks::choose(lead, inquiry.leads_tried, &own, &self.canvasses, polls)?;
+            inquiry.leads_tried += 1;
+            inquiry.aim_at(now, choice, table, gate).then_some(choice.0)
+        };
+        self.rechecks.leads(now).filter_map(begin).take(room).collect()
     }
 
     /// Gives the blocks to search for, of those that another survey has shown to be needed. Each height comes with its
@@ -135,7 +163,7 @@ impl Inquiries {
         table: &mut Table,
         gate: &mut Gate,
     ) -> Vec<BlockName> {
-        let busy = self.by_height.values().filter(|inquiry| inquiry.sought.is_some()).count();
+        let room = self.room();
         let begin = |(height, mut hashes): (Height, Vec<BlockHash>)| {
             let likeliest = *hashes.first()?;
             hashes.retain(|&hash| !is_refused(BlockName { height, hash }, table, gate));
@@ -145,12 +173,12 @@ impl Inquiries {
             let name = BlockName { height, hash };
             inquiry.aim_at(now, (name, hash == likeliest), table, gate).then_some(name)
         };
-        named.into_iter().filter_map(begin).take(MAX_SOUGHT.saturating_sub(busy)).collect()
+        named.into_iter().filter_map(begin).take(room).collect()
     }
 
     /// The requests that are due.
     pub fn poll_round(&mut self, now: Time, polls: &Polls) -> Vec<(PeerId, NamesRequest)> {
-        let mut requests = self.rechecks.poll_round(now);
+        let mut requests = Vec::new();
         if let Some(round) = &mut self.round {
             if now - round.began >= ASK_AGAIN_AFTER
                 && !std::mem::replace(&mut round.has_asked_again, true)
@@ -171,7 +199,6 @@ impl Inquiries {
     }
 
     pub fn handle_names(&mut self, from: PeerId, names: &Names) {
-        self.rechecks.handle_names(from, names);
         if let Some(round) = &mut self.round {
             round.survey.handle_names(from, names);
         }
@@ -193,9 +220,8 @@ impl Inquiries {
                 return false;
             }
             let inquiry = self.by_height.entry(height).or_default();
-            let has_lead = self.rechecks.watches(height);
             let Some(Choice { hash, is_outvoted }) =
-                inquiry.choose((height, table, gate), &round.survey, (waited, has_lead), polls)
+                inquiry.choose((height, table, gate), &round.survey, waited, polls)
             else {
                 if waited >= GIVE_UP_AFTER {
                     inquiry.fail(now);
@@ -252,13 +278,12 @@ impl Inquiry {
         self.sought.is_some()
     }
 
-    /// The block to seek at a height, if the answers so far are enough to tell. With a [lead](Rechecks::leads), pins
-    /// that hold a refused block do not decide.
+    /// The block to seek at a height, if the answers so far are enough to tell.
     fn choose(
         &mut self,
         (height, table, gate): (Height, &Table, &Gate),
         survey: &Survey,
-        (waited, has_lead): (Duration, bool),
+        waited: Duration,
         polls: &Polls,
     ) -> Option<Choice> {
         let (entry, mut namers) = (table.listed(height), BTreeMap::<_, Vec<(PeerId, Post)>>::new());
@@ -268,8 +293,6 @@ impl Inquiry {
                 namers.entry(name.hash).or_default().push((member, sheet.post));
             }
         }
-        namers
-            .retain(|&hash, _| !(has_lead && is_refused(BlockName { height, hash }, table, gate)));
         let others = namers.iter().filter(|(hash, _)| **hash != first).flat_map(|(_, who)| who);
         let is_outvoted = polls.is_most(others.copied(), false);
         let is_most = |who: &[(PeerId, Post)]| polls.is_most(who.iter().copied(), false);

@@ -34,6 +34,7 @@ mod table;
 // What puts blocks into the table, and fills them.
 mod answers;
 mod bulletins;
+mod canvass;
 mod comparisons;
 mod epochs;
 mod fetcher;

@@ -1,49 +1,44 @@
-//! Asking pins, after each vote, what they have at the heights of blocks that this node refuses.
+//! Asking pins, with each poll, what may have been confirmed at the heights of blocks that this node refuses.
 //!
-//! A pin also lists heights at which only others have blocks, so its votes do not show when it gets a winner. One
-//! [survey](crate::survey) of that pin covers all such heights among the newest, and waits for no other pin.
+//! A pin's votes list such a height whichever block the members hold there, so they do not show when a winner is
+//! confirmed. Its [tally](crate::canvass) does.
 //!
 //! Invariants:
 //! - A node that refuses no block asks nothing.
-//! - A sheet with no block at a height excuses only votes that came before it was asked for. A later vote may be as of
-//!   an earlier time, and yet rest on a block that the pin has stored since.
+//! - A pin's vote counts only as of that pin's latest tally which names no block of use.
+//! - The pins take turns to name the block that is sought, so a liar costs one search in each turn.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
-use rhizome_link::{PeerId, Time};
-use rhizome_multicast::time::STALE_AFTER;
-use rhizome_wire::names::{BlockName, Height};
-use rhizome_wire::wire::{Names, NamesRequest};
+use rhizome_link::Time;
+use rhizome_wire::names::{BlockHash, BlockName, Height};
+use rhizome_wire::wire::Tally;
 
-use crate::polls::{Holdings, Polls};
-use crate::survey::Survey;
+use crate::canvass::Canvasses;
+use crate::inquiries::{ASK_AGAIN_AFTER, SETTLE_AFTER};
+use crate::polls::{Holdings, OWN_TURN, Polls};
 
-/// A survey of one pin.
-struct Recheck {
-    survey: Survey,
-    heights: BTreeSet<Height>,
-    /// The time of the pin's latest vote when the survey began.
-    voted_at: Time,
+/// A pin names a block that this node does not refuse.
+struct Lead {
+    since: Time,
+    asked_at: Time,
 }
 
 #[derive(Default)]
 pub(crate) struct Rechecks {
     /// A refused block at each height that the pins are asked about.
     watched: BTreeMap<Height, BlockName>,
-    under_way: BTreeMap<PeerId, Recheck>,
-    /// The vote after which a pin has last named a block of use. It is asked again only after another.
-    named_at: BTreeMap<(Height, PeerId), Time>,
-    /// The heights with such a name, which an inquiry has yet to follow up.
-    leads: BTreeSet<Height>,
+    leads: BTreeMap<Height, Lead>,
 }
 
 impl Rechecks {
-    /// Excuses the votes that the answers so far allow, and begins surveys for newer ones.
+    /// Excuses the votes that the tallies so far allow, and asks for newer ones.
     pub fn handle_upkeep(
         &mut self,
         now: Time,
-        stuck: &[Height],
-        own: &Holdings<'_>,
+        (stuck, own): (&[Height], &Holdings<'_>),
+        canvasses: &mut Canvasses,
         polls: &mut Polls,
     ) {
         let refused = stuck.iter().filter(|_| polls.is_second_hand()).filter_map(|&height| {
@@ -52,46 +47,34 @@ impl Rechecks {
         });
         self.watched = refused.collect();
         if self.watched.is_empty() {
-            *self = Rechecks::default();
-            return;
+            return self.leads.clear();
         }
         let needed = polls.needed(own);
         self.watched.retain(|height, _| needed.contains(height));
-        self.named_at.retain(|(height, _), _| self.watched.contains_key(height));
-        self.leads.retain(|height| self.watched.contains_key(height));
-        self.conclude(now, own, polls);
-        for pin in polls.members() {
-            let Some((voted_at, mut heights)) = polls.unexcused(pin, own) else { continue };
-            heights.retain(|&height| {
-                self.watches(height) && self.named_at.get(&(height, pin)) < Some(&voted_at)
-            });
-            if let Some((&lowest, &highest)) = heights.first().zip(heights.last()) {
-                // Another kind of survey may begin in the same instant, and must not share the stamp.
-                let survey = Survey::new(polls.stamp(now) ^ (1 << 62), lowest..=highest);
-                self.under_way.entry(pin).or_insert(Recheck { survey, heights, voted_at });
-            }
-        }
-    }
-
-    fn conclude(&mut self, now: Time, own: &Holdings<'_>, polls: &mut Polls) {
-        self.under_way.retain(|&pin, &mut Recheck { ref survey, ref heights, voted_at }| {
-            let Some((_, sheet)) = survey.sheets().next() else {
-                return now - voted_at < STALE_AFTER && polls.members().any(|other| other == pin);
-            };
-            for (&height, &refused) in self.watched.iter().filter(|(at, _)| heights.contains(at)) {
-                let named = sheet.names.get(&height);
-                match named.map(|name| (BlockName { height, hash: name.hash }, name.is_held)) {
-                    Some((name, _)) if !own.refuses(name) => {
-                        self.named_at.insert((height, pin), voted_at);
-                        self.leads.insert(height);
-                    }
-                    Some((name, true)) => polls.excuse(pin, name, Time::MAX),
-                    _ => polls.excuse(pin, refused, voted_at),
+        let mut earlier = std::mem::take(&mut self.leads);
+        for (&height, &refused) in &self.watched {
+            canvasses.want(now, height, polls.wanted());
+            let mut has_lead = false;
+            for (pin, report) in canvasses.reports(height) {
+                let names = || report.tally.hashes().map(|hash| BlockName { height, hash });
+                if names().all(|name| own.refuses(name)) {
+                    polls.excuse(pin, names().next().unwrap_or(refused), report.as_of());
+                } else {
+                    has_lead = true;
                 }
             }
-            polls.review(now, own);
-            false
-        });
+            if has_lead {
+                let mut lead =
+                    earlier.remove(&height).unwrap_or(Lead { since: now, asked_at: now });
+                // Later answers may show that the block is the winner, or that it is no candidate.
+                if now - lead.asked_at >= ASK_AGAIN_AFTER {
+                    lead.asked_at = now;
+                    canvasses.want(now, height, (now, OWN_TURN));
+                }
+                self.leads.insert(height, lead);
+            }
+        }
+        polls.review(now, own);
     }
 
     /// Asks about a refused block's height from now on, although another header may be listed there.
@@ -103,25 +86,51 @@ impl Rechecks {
         self.watched.contains_key(&height)
     }
 
-    /// The heights at which a pin has named a block that this node does not refuse.
-    pub fn leads(&self) -> impl Iterator<Item = Height> {
-        self.leads.iter().rev().copied()
+    /// The heights at which a pin names a block that this node does not refuse, and for how long one has.
+    pub fn leads(&self, now: Time) -> impl Iterator<Item = (Height, Duration)> {
+        self.leads.iter().rev().map(move |(&height, lead)| (height, now - lead.since))
     }
+}
 
-    /// Records that an inquiry has begun for these heights.
-    pub fn record_inquiry(&mut self, heights: &[Height]) {
-        self.leads.retain(|height| !heights.contains(height));
-    }
-
-    /// The requests that are due.
-    pub fn poll_round(&mut self, now: Time) -> Vec<(PeerId, NamesRequest)> {
-        let pins = self.under_way.iter_mut();
-        pins.flat_map(|(&pin, check)| check.survey.poll_round(now, std::iter::once(pin))).collect()
-    }
-
-    pub fn handle_names(&mut self, from: PeerId, names: &Names) {
-        if let Some(check) = self.under_way.get_mut(&from) {
-            check.survey.handle_names(from, names);
-        }
-    }
+/// The block to seek for a [lead](Rechecks::leads) after so many `tries`, and whether it may take the place of the
+/// listed header. It may if enough pins hold it, or know that most witnesses do.
+pub(crate) fn choose(
+    (height, waited): (Height, Duration),
+    tries: usize,
+    own: &Holdings<'_>,
+    canvasses: &Canvasses,
+    polls: &Polls,
+) -> Option<(BlockName, bool)> {
+    let most_say = |test: &dyn Fn(&Tally) -> bool| {
+        let pins = canvasses.reports(height).filter(|(_, report)| test(&report.tally));
+        polls.is_most(pins.map(|(pin, report)| (pin, report.post)), false)
+    };
+    let is_candidate = |hash: BlockHash| most_say(&|tally| tally.candidates.contains(&hash));
+    let is_decided = |hash: BlockHash| {
+        most_say(&|tally| {
+            tally.hashes().next() == Some(hash) && (tally.is_final || tally.held == Some(hash))
+        })
+    };
+    // To aim at a block that has failed its hash would excuse the height.
+    let dud = own.table.listed(height).filter(|entry| entry.has_misdecoded);
+    let is_of_use = |&hash: &BlockHash| {
+        !own.refuses(BlockName { height, hash })
+            && (dud.is_none_or(|entry| entry.header.hash() != hash) || is_candidate(hash))
+    };
+    // Any block ends the wait, so a pin's own is sought only if no candidate is of use.
+    let named = |tally: &Tally| {
+        let mut hashes = Vec::from_iter(tally.candidates.iter().copied().filter(is_of_use));
+        hashes.extend(tally.held.filter(|held| hashes.is_empty() && is_of_use(held)));
+        hashes
+    };
+    let mut lists = Vec::from_iter(canvasses.reports(height).map(|(_, said)| named(&said.tally)));
+    lists.retain(|hashes| !hashes.is_empty());
+    let firsts = lists.iter().map(|hashes| hashes[0]);
+    let likeliest = firsts.max_by_key(|&hash| (is_candidate(hash), is_decided(hash)))?;
+    let hash = tries.checked_sub(1).map_or(likeliest, |turn| {
+        let hashes = &lists[turn % lists.len()];
+        hashes[turn / lists.len() % hashes.len()]
+    });
+    (is_decided(hash) || waited >= SETTLE_AFTER)
+        .then(|| (BlockName { height, hash }, is_decided(hash)))
 }

@@ -312,10 +312,13 @@ impl Neighbours {
             Frame::Offer { .. } | Frame::Generators(..) => rations.offers.take(now),
             Frame::Backlist(_) => rations.backlists.take(now),
             Frame::Poll(_) | Frame::PollAnswer(_) => rations.polls.take(now),
-            Frame::RollCall | Frame::EpochRequest { .. } | Frame::NamesRequest(_) => {
-                rations.questions.take(now)
+            Frame::RollCall
+            | Frame::EpochRequest { .. }
+            | Frame::NamesRequest(_)
+            | Frame::Canvass(_) => rations.questions.take(now),
+            Frame::Post(_) | Frame::EpochPage { .. } | Frame::Names(_) | Frame::Tallies(_) => {
+                rations.answers.take(now)
             }
-            Frame::Post(_) | Frame::EpochPage { .. } | Frame::Names(_) => rations.answers.take(now),
             // The module `messages` rations these.
             Frame::Message(_) | Frame::Forward(_) => true,
             // The module `bulletins` rations the checks and the answers.

@@ -2,16 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use rhizome_link::Time;
+use rhizome_link::{PeerId, Time};
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::event::{Event, Fetched, NoBlock};
+use rhizome_multicast::event::{Event, Fetched, NoBlock, ReplyPath};
 use rhizome_multicast::job::Task;
 use rhizome_multicast::multicast::Multicast;
 use rhizome_multicast::score::Observation;
 use rhizome_multicast::slot::Sender;
+use rhizome_overlay::Standing;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockName, Height};
-use rhizome_wire::wire::{Frame, Query};
+use rhizome_wire::wire::{Canvass, Frame, Query};
 
 use super::Mesh;
 use crate::answers;
@@ -138,6 +139,7 @@ impl<B: Backend> Mesh<B> {
         self.inquiries.handle_upkeep(now, (&stuck, &own), &mut self.polls, &self.searches);
         let Mesh { inquiries, table, gate, .. } = self;
         let mut sought = inquiries.poll_sought(now, &mut self.polls, table, gate);
+        sought.extend(inquiries.follow_leads(now, &self.polls, table, gate));
         sought.extend(inquiries.seek(now, self.epochs.names_to_copy(&stuck), table, gate));
         sought.extend(self.table.poll_unstored_rivals(now));
         for name in sought {
@@ -145,6 +147,34 @@ impl<B: Backend> Mesh<B> {
         }
         for (member, request) in self.inquiries.poll_round(now, &self.polls) {
             self.multicast.ask(now, member, &Frame::NamesRequest(request));
+        }
+        self.send_canvasses(now);
+    }
+
+    fn send_canvasses(&mut self, now: Time) {
+        for (member, canvass) in self.inquiries.canvasses.poll_round(now, &self.polls) {
+            self.multicast.ask(now, member, &Frame::Canvass(canvass));
+        }
+    }
+
+    pub(super) fn handle_canvass(
+        &mut self,
+        now: Time,
+        from: (PeerId, ReplyPath),
+        canvass: &Canvass,
+    ) {
+        // A public member asks the witnesses itself.
+        if self.multicast.config.roster.standing(from.0) != Standing::Public
+            && self.multicast.around.neighbours.slot_of(from.0).is_some()
+        {
+            self.inquiries.canvasses.take_up(now, from.0, canvass);
+            self.send_canvasses(now);
+        }
+        let inherited = self.epochs.inherited().listed(&self.table);
+        let own = (self.epochs.post(), answers::held_at(&inherited, &self.table));
+        let tallies = self.inquiries.canvasses.answer(now, canvass, own, &self.polls);
+        if !tallies.tallies.is_empty() {
+            self.multicast.answer(now, from, &Frame::Tallies(tallies));
         }
     }
 

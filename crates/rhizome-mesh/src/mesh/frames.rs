@@ -110,6 +110,10 @@ impl<B: Backend> Mesh<B> {
             Frame::EpochPage { epoch, page, bytes } => {
                 self.epochs.handle_page(now, key, (epoch, page), bytes)
             }
+            Frame::Canvass(canvass) => self.handle_canvass(now, from, &canvass),
+            Frame::Tallies(tallies) => {
+                self.inquiries.canvasses.handle_tallies(now, peer, tallies, &self.polls)
+            }
             Frame::NamesRequest(request) => {
                 let epoch = (self.epochs.post(), self.epochs.closed());
                 let inherited = self.epochs.inherited().listed(&self.table);
@@ -227,6 +231,8 @@ impl<B: Backend> Mesh<B> {
             | Frame::Post(_)
             | Frame::EpochRequest { .. }
             | Frame::EpochPage { .. }
+            | Frame::Canvass(_)
+            | Frame::Tallies(_)
             | Frame::NamesRequest(_)
             | Frame::Names(_) => self.handle_members_frame(now, (peer, ReplyPath::Link), frame),
             Frame::Forward(datagram) => {

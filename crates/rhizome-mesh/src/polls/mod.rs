@@ -50,8 +50,11 @@ const WITNESSES_STALE_AFTER: Duration = Duration::from_secs(40);
 /// For its denials such a node begins no two reads within this time.
 const DENY_EVERY: Duration = Duration::from_millis(1500);
 /// Through how many nodes that poll their pins one poll may set off others. Pins may form a circle.
-const MAX_HOPS: u8 = 8;
-const OWN_TURN: (u8, Option<PeerId>) = (MAX_HOPS, None);
+pub(crate) const MAX_HOPS: u8 = 8;
+pub(crate) const OWN_TURN: Turn = (MAX_HOPS, None);
+
+/// How many hops this node's questions to its pins have, and the pin that has asked for them, if one has.
+pub(crate) type Turn = (u8, Option<PeerId>);
 
 pub(crate) struct Polls {
     asker: Asker,
@@ -64,8 +67,7 @@ pub(crate) struct Polls {
     basis: (Digest, bool, usize),
     /// A stamp is a time plus this, so that an answer to an earlier process fits no poll.
     offset: u64,
-    /// How many hops this node's polls of its pins have, and the pin that has asked for them, if one has.
-    turn: (u8, Option<PeerId>),
+    turn: Turn,
     /// When the last read for a denial began, and whether another has been asked for since.
     denial: Option<(Time, bool)>,
     ran_at: Time,
@@ -142,6 +144,28 @@ impl Polls {
         now.as_nanos().wrapping_add(self.offset)
     }
 
+    /// When the request with this [stamp](Self::stamp) was sent.
+    pub fn stamped_at(&self, stamp: u64) -> Time {
+        Time::from_nanos(stamp.wrapping_sub(self.offset))
+    }
+
+    /// The time as of which this node wants word, and for whom.
+    pub fn wanted(&self) -> (Time, Turn) {
+        (self.witnesses.wanted, self.turn)
+    }
+
+    /// Whether this node goes by a member with this post.
+    pub fn has_say(&self, member: PeerId, post: &Post) -> bool {
+        let panel = &self.witnesses.panel;
+        panel.admits(post)
+            && panel.key_of(member).is_some_and(|key| !self.asker.cut_off.contains(&key))
+    }
+
+    /// See [`Panel::weight`].
+    pub fn weight(&self, who: impl Iterator<Item = PeerId>, with_me: bool) -> u128 {
+        self.witnesses.panel.weight(who, with_me)
+    }
+
     /// Whose word this node goes by: the witnesses', or its pins'.
     pub fn members(&self) -> impl Iterator<Item = PeerId> + Clone {
         self.witnesses.panel.members.iter().map(|&(member, _)| member)
@@ -190,7 +214,7 @@ impl Polls {
         self.deny(now, OWN_TURN);
     }
 
-    fn deny(&mut self, now: Time, turn: (u8, Option<PeerId>)) {
+    fn deny(&mut self, now: Time, turn: Turn) {
         match &mut self.denial {
             Some((at, is_wanted)) if self.lot.is_some() && now - *at < DENY_EVERY => {
                 *is_wanted = true
@@ -355,7 +379,7 @@ impl Polls {
         answer: &PollAnswer,
         own: &Holdings<'_>,
     ) {
-        let sent_at = Time::from_nanos(answer.stamp.wrapping_sub(self.offset));
+        let sent_at = self.stamped_at(answer.stamp);
         if sent_at > now {
             return;
         }
@@ -412,13 +436,7 @@ impl Polls {
     }
 
     /// Makes this node poll for a pinned peer that needs word as of `since`, unless it is doing so.
-    fn poll_in_turn(
-        &mut self,
-        now: Time,
-        turn: (u8, Option<PeerId>),
-        since: Time,
-        is_for_denial: bool,
-    ) {
+    fn poll_in_turn(&mut self, now: Time, turn: Turn, since: Time, is_for_denial: bool) {
         if is_for_denial {
             if self.denial.is_none_or(|(at, _)| at < since) {
                 self.deny(now, turn);
@@ -458,15 +476,6 @@ impl Polls {
     /// Whether members list a height, and each of those lists so many above it that "ready" says nothing of it.
     pub fn is_too_old(&self, height: Height, own: &Holdings<'_>) -> bool {
         self.witnesses.lists(height) && !self.needed(own).contains(&height)
-    }
-
-    /// See [`Read::unexcused`].
-    pub fn unexcused(
-        &self,
-        member: PeerId,
-        own: &Holdings<'_>,
-    ) -> Option<(Time, BTreeSet<Height>)> {
-        self.witnesses.unexcused(member, own)
     }
 
     /// See [`Read::awaited`].

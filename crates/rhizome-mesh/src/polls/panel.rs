@@ -140,6 +140,13 @@ impl Panel {
         self.members.iter().find(|&&(id, _)| id == member).map(|&(_, key)| key)
     }
 
+    /// What these members weigh together. This node may count `with_me`.
+    pub fn weight(&self, who: impl Iterator<Item = PeerId>, with_me: bool) -> u128 {
+        let me = (with_me && self.has_vote).then_some(self.me);
+        let keys = Vec::from_iter(who.filter_map(|member| self.key_of(member)).chain(me));
+        self.set.weight(|key| keys.contains(key))
+    }
+
     /// Whether a member with this post has a say.
     pub fn admits(&self, post: &Post) -> bool {
         match self.kind {

@@ -12,7 +12,6 @@ use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::{self, Spans};
 use rhizome_wire::wire::{MAX_SPAN_BYTES, PollAnswer};
 
-use super::LEEWAY;
 use super::answer::Answer;
 use super::holdings::Holdings;
 use super::panel::{Kind, Panel};
@@ -38,10 +37,10 @@ pub(super) struct Asker {
     pub cut_off: Vec<PublicKey>,
 }
 
-/// A member has no block at a height but one that this node refuses.
+/// A member lists a height only for blocks that this node refuses.
 struct Excuse {
     hash: BlockHash,
-    /// It covers no later vote.
+    /// A later vote counts as of this time.
     until: Time,
 }
 
@@ -177,7 +176,7 @@ impl Read {
         }
     }
 
-    /// Lets a member's votes up to that time list the height of a block that this node refuses.
+    /// Lets a member's votes list the height of a block that this node refuses. They count as of that time at the latest.
     pub fn excuse(&mut self, member: PeerId, BlockName { height, hash }: BlockName, until: Time) {
         if let Some(key) = self.panel.key_of(member) {
             self.voters.entry(key).or_default().excuses.insert(height, Excuse { hash, until });
@@ -193,21 +192,6 @@ impl Read {
     /// The heights that are among the [newest](Holdings::newest) of any member.
     pub fn needed(&self, own: &Holdings<'_>) -> BTreeSet<Height> {
         self.voters.values().flat_map(|voter| voter.needed(own)).collect()
-    }
-
-    /// The time of a member's latest vote, and those of its newest heights at which that has no [excuse](Self::excuse).
-    /// A pin repeats its old word until it has new, and jitter must not make that pass for another vote.
-    pub fn unexcused(
-        &self,
-        member: PeerId,
-        own: &Holdings<'_>,
-    ) -> Option<(Time, BTreeSet<Height>)> {
-        let key = self.panel.key_of(member)?;
-        let (voter, voted_at) = (self.voters.get(&key)?, self.voted_at(&key)?);
-        let since = if voted_at >= self.wanted { voted_at } else { voted_at - LEEWAY };
-        let is_open =
-            |height: &Height| voter.excuses.get(height).is_none_or(|excuse| excuse.until < since);
-        Some((voted_at, voter.needed(own).filter(is_open).collect()))
     }
 
     /// On whose word this node is up to date as of `since`, if it is.
@@ -377,16 +361,25 @@ impl Voter {
             latest.is_vote && Some(rank(latest)) > self.agreed.as_ref().map(rank)
         };
         let Some(latest) = self.latest.as_ref().filter(is_new) else { return };
-        let is_covered = |vote: &Answer| {
-            own.newest(&vote.held).all(|height| own.has(height) || self.is_excused(vote, height))
+        let covered = |vote: &Answer| {
+            let mut lacking = own.newest(&vote.held).filter(|&height| !own.has(height));
+            let asked_at = lacking.try_fold(vote.asked_at, |as_of, height| {
+                Some(as_of.min(self.excuses.get(&height)?.until))
+            })?;
+            Some(Answer { asked_at, ..vote.clone() })
         };
-        let is_met = (self.awaited.as_ref())
-            .is_some_and(|awaited| awaited.asked_at < latest.asked_at && is_covered(awaited));
-        if is_covered(latest) {
-            (self.agreed, self.awaited) = (Some(latest.clone()), None);
-            return;
-        } else if let Some(met) = self.awaited.take_if(|_| is_met) {
-            self.agreed = Some(met);
+        let mut agree = |vote: Answer| {
+            if Some(rank(&vote)) >= self.agreed.as_ref().map(rank) {
+                self.agreed = Some(vote);
+            }
+        };
+        let earlier = self.awaited.as_ref().filter(|awaited| awaited.asked_at < latest.asked_at);
+        if let Some(met) = covered(latest) {
+            self.awaited = None;
+            return agree(met);
+        } else if let Some(met) = earlier.and_then(covered) {
+            self.awaited = None;
+            agree(met);
         }
         self.awaited.get_or_insert_with(|| latest.clone());
     }

@@ -5,6 +5,7 @@
 mod advert;
 mod bulletin;
 mod bundle;
+mod canvass;
 mod epoch;
 mod feedback;
 mod inventory;
@@ -23,6 +24,7 @@ use rhizome_codec::payload_len;
 pub use advert::{Advert, Advertised, MAX_ADVERTS, STRIPES};
 pub use bulletin::{Bulletin, BulletinRequest};
 pub use bundle::{Bundle, frames_in};
+pub use canvass::{Canvass, Tallies, Tally};
 pub use epoch::{Digest, EPOCH_PAGE, Phase, Post};
 pub use feedback::{Feedback, MAX_REPORTS, RankReport};
 pub use inventory::find;
@@ -58,6 +60,8 @@ const EPOCH_ANSWER: u8 = 0x26;
 const NAMES_REQUEST: u8 = 0x27;
 const NAMES: u8 = 0x28;
 const BUNDLE: u8 = 0x29;
+const CANVASS: u8 = 0x2e;
+const TALLIES: u8 = 0x2f;
 /// The kinds that later releases may send without asking. Any other needs a version or a feature.
 const OPTIONAL: RangeInclusive<u8> = 0x40..=0x7f;
 
@@ -180,6 +184,10 @@ pub enum Frame<'a> {
     NamesRequest(NamesRequest),
     /// The blocks that the sender has delivered.
     Names(Names),
+    /// Asks which blocks may have been confirmed at some heights.
+    Canvass(Canvass),
+    /// The blocks that may have been.
+    Tallies(Tallies),
     /// Bytes from the sender's host to the receiver's.
     Message(&'a [u8]),
     /// A sealed direct datagram between two members, which a neighbour of the one that asks passes on.
@@ -278,6 +286,8 @@ impl<'a> Frame<'a> {
             },
             NAMES_REQUEST => Frame::NamesRequest(NamesRequest::parse(rest)?),
             NAMES => Frame::Names(Names::parse(rest)?),
+            CANVASS => Frame::Canvass(Canvass::parse(rest)?),
+            TALLIES => Frame::Tallies(Tallies::parse(rest)?),
             MESSAGE => Frame::Message(std::mem::take(rest)),
             FORWARD => Frame::Forward(std::mem::take(rest)),
             kind if OPTIONAL.contains(&kind) => {
@@ -380,6 +390,14 @@ impl<'a> Frame<'a> {
                 out.put_u8(NAMES);
                 names.write(out);
             }
+            Frame::Canvass(canvass) => {
+                out.put_u8(CANVASS);
+                canvass.write(out);
+            }
+            Frame::Tallies(tallies) => {
+                out.put_u8(TALLIES);
+                tallies.write(out);
+            }
             Frame::Message(bytes) => {
                 out.put_u8(MESSAGE);
                 out.put_slice(bytes);
@@ -418,7 +436,11 @@ impl<'a> Frame<'a> {
     pub fn is_question(&self) -> bool {
         matches!(
             self,
-            Frame::Poll(_) | Frame::RollCall | Frame::EpochRequest { .. } | Frame::NamesRequest(_)
+            Frame::Poll(_)
+                | Frame::RollCall
+                | Frame::EpochRequest { .. }
+                | Frame::NamesRequest(_)
+                | Frame::Canvass(_)
         )
     }
 
@@ -426,7 +448,11 @@ impl<'a> Frame<'a> {
     pub fn is_answer(&self) -> bool {
         matches!(
             self,
-            Frame::PollAnswer(_) | Frame::Post(_) | Frame::EpochPage { .. } | Frame::Names(_)
+            Frame::PollAnswer(_)
+                | Frame::Post(_)
+                | Frame::EpochPage { .. }
+                | Frame::Names(_)
+                | Frame::Tallies(_)
         )
     }
 

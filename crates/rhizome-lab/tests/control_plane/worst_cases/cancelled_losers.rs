@@ -7,10 +7,13 @@ use std::sync::Arc;
 use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{Admission, BlockName, Header, Outgoing, PublicKey, Schedule, Time};
 
+use super::corrupt;
 use crate::net::{Meddler, Net, bytes, identity, members, pin, roster};
 
 const VICTIM: usize = 7;
 const FOLLOWER: usize = 8;
+/// With this delay at each node a round trip takes 500 ms.
+const FAR_MS: u64 = 125;
 
 /// Node 0's block is confirmed while node 1, which has signed the loser, and the victim are cut off. Gives both names.
 fn decided_without_the_victim() -> (Net, BlockName, BlockName) {
@@ -299,11 +302,129 @@ fn a_follower_gets_the_winner_from_one_pin_although_the_other_holds_the_loser() 
     assert_follower_of_the_losers_producer_gets_the_winner(&[1, 2]);
 }
 
-/// Open. See `journal/bugs/ready-without-the-winner.md`.
 #[test]
-#[should_panic(expected = "it stays ready without the confirmed block")]
 fn a_follower_gets_the_winner_although_its_only_pin_holds_the_loser() {
     assert_follower_of_the_losers_producer_gets_the_winner(&[1]);
+}
+
+/// These followers know only the loser's header, and cancel that block.
+fn followers_cancel_the_loser(net: &mut Net, followers: &[usize]) {
+    let (now, loser) = (net.now, net.signed[1].clone());
+    for &node in followers {
+        net.nodes[node].filter = Some(Box::new(|frame| !matches!(frame, Frame::Header { .. })));
+        net.mesh(node).cancel(now, loser.name());
+        net.mesh(node).propose_header(loser.clone());
+    }
+}
+
+/// Node 1 holds the loser, and the victim refuses both blocks. The last node cancels the loser, and so do `others`.
+fn undecided_behind(links: &[(usize, usize)], others: &[usize]) -> (Net, usize) {
+    let last = links.iter().map(|&(_, follower)| follower).max().expect("a link");
+    let mut net = Net::new(last + 1, roster(members(8, 2), Schedule::Any));
+    links.iter().for_each(|&(one, other)| link(&mut net, one, other));
+    undecided(&mut net, |net| {
+        followers_cancel_the_loser(net, &[others, &[last]].concat());
+        cancel_the_first_of_two(net);
+        cancel(net, net.signed[0].name());
+    });
+    (net, last)
+}
+
+/// Like [`assert_gets_the_late_winner`], and it leaves any liars at work.
+fn assert_is_ready_only_with_the_late_winner(net: &mut Net, node: usize) {
+    assert!(!net.run_until(10_000, |net| !net.is_ready(node)), "it waits for the loser");
+    net.nodes.iter_mut().for_each(|node| node.side = 0);
+    assert!(net.run_until(60_000, |net| (2..VICTIM).all(|other| net.undelivered(other, [1]) == 0)));
+    assert!(net.confirm(0, 1).is_safe());
+    net.run(5000);
+    let winner = net.signed[0].name();
+    let has = move |net: &Net| {
+        let disk = &net.nodes[node].disk;
+        disk.blocks.values().chain(disk.archive.values()).map(|block| block.name()).eq([winner])
+    };
+    let lacks = |net: &Net| net.is_ready(node) && !has(net);
+    assert!(!net.run_until(20_000, lacks), "it stays ready without the confirmed block");
+    assert!(net.is_ready(node), "it never gets the confirmed block");
+}
+
+#[test]
+fn a_follower_gets_the_winner_although_its_only_pin_refuses_it() {
+    let (mut net, follower) = undecided_behind(&[(VICTIM, FOLLOWER)], &[]);
+    assert_gets_the_late_winner(&mut net, follower);
+}
+
+#[test]
+fn a_follower_gets_the_winner_although_none_of_its_pins_stores_it() {
+    let (mut net, follower) = undecided_behind(&[(1, FOLLOWER), (VICTIM, FOLLOWER)], &[]);
+    assert_gets_the_late_winner(&mut net, follower);
+}
+
+#[test]
+fn a_follower_gets_the_winner_although_the_half_of_its_pins_that_store_it_do_not_answer() {
+    let (mut net, follower) = undecided_behind(&[1, 2, 3, VICTIM].map(|pin| (pin, FOLLOWER)), &[]);
+    for pin in [2, 3] {
+        let is_silent = |frame: &Frame<'_>| matches!(frame, Frame::Names(_) | Frame::Tallies(_));
+        net.nodes[pin].filter = Some(Box::new(move |frame| !is_silent(frame)));
+    }
+    [5, 6].into_iter().for_each(|node| net.nodes[node].side = 0);
+    assert_is_ready_only_with_the_late_winner(&mut net, follower);
+}
+
+#[test]
+fn a_second_tier_gets_the_winner_whether_the_first_holds_the_loser_or_refuses_it() {
+    for (member, cancelling) in [(1, &[][..]), (1, &[FOLLOWER]), (VICTIM, &[FOLLOWER])] {
+        let (mut net, last) = undecided_behind(&[(member, FOLLOWER), (FOLLOWER, 9)], cancelling);
+        assert_gets_the_late_winner(&mut net, last);
+    }
+}
+
+#[test]
+fn so_do_followers_that_pin_each_other() {
+    let (mut net, last) = undecided_behind(&[(1, 8), (8, 9), (9, 10), (10, 11), (9, 11)], &[]);
+    assert_gets_the_late_winner(&mut net, last);
+}
+
+/// Names a block that does not exist, and each time another.
+fn invent_a_winner(frame: &mut Frame<'_>) {
+    let Frame::Tallies(answer) = frame else { return };
+    let mut hash = [0xff; 32];
+    hash[24..].copy_from_slice(&answer.stamp.to_be_bytes());
+    for tally in &mut answer.tallies {
+        (tally.candidates, tally.held) = (vec![hash.into()], Some(hash.into()));
+        tally.is_final = false;
+    }
+}
+
+#[test]
+fn a_pin_that_invents_winners_keeps_a_follower_neither_unready_nor_from_the_real_one() {
+    let (mut net, follower) = undecided_behind(&[(2, FOLLOWER), (VICTIM, FOLLOWER)], &[]);
+    [5, 6].into_iter().for_each(|node| net.nodes[node].side = 0);
+    net.run(10_000);
+    corrupt(&mut net, [2], invent_a_winner);
+    assert_is_ready_only_with_the_late_winner(&mut net, follower);
+}
+
+#[test]
+fn plain_cancels_make_no_far_follower_unready() {
+    for is_shared in [false, true] {
+        let mut net = Net::new(9, roster(members(8, 1), Schedule::Any));
+        link(&mut net, VICTIM, FOLLOWER);
+        net.nodes.iter_mut().for_each(|node| node.delay_ms = FAR_MS);
+        net.start_all();
+        net.run(15_000);
+        for height in 1..=100 {
+            let (now, name) = (net.now, net.dud(0, height, 0).name());
+            let cancelling = if is_shared { VICTIM } else { FOLLOWER }..=FOLLOWER;
+            cancelling
+                .filter(|_| height % 2 == 0)
+                .for_each(|node| net.mesh(node).cancel(now, name));
+            net.produce(height);
+            let is_upset = net.run_until(400, |net| !net.is_ready(FOLLOWER));
+            assert!(!is_upset, "it is unready at height {height}, shared: {is_shared}");
+        }
+        assert!(!net.run_until(10_000, |net| !net.is_ready(FOLLOWER)));
+        assert_eq!(net.undelivered(FOLLOWER, 1..=100), 50);
+    }
 }
 
 #[test]

@@ -35,7 +35,7 @@ fn corrupt(net: &mut Net, nodes: impl IntoIterator<Item = usize>, lie: Lie) {
 impl Liars {
     fn tell(&self, bytes: &[u8]) -> Vec<u8> {
         match Frame::parse(bytes) {
-            Ok(mut frame @ (Frame::Names(_) | Frame::PollAnswer(_))) => {
+            Ok(mut frame @ (Frame::Names(_) | Frame::Tallies(_) | Frame::PollAnswer(_))) => {
                 (self.lie)(&mut frame);
                 frame.to_vec()
             }

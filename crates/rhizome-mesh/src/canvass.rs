@@ -1,0 +1,260 @@
+//! Learning which blocks may have been confirmed at a height, for a node that goes by its pins.
+//!
+//! What a pin holds does not show that: it may have stored a loser, or refuse the winner. So the pin asks those whom
+//! it goes by, as it does for a [poll](crate::polls), and answers with a [`Tally`]: a few *candidates*, besides which a
+//! majority held nothing. Each majority has a holder of a confirmed block, so that block is a candidate.
+//!
+//! Invariants:
+//! - A node that is not asked, and refuses no block, asks nothing.
+//! - A tally is never taken for younger than the answers on which it rests, so a circle of pins cannot renew one.
+//! - All askers share the answers and one ration of requests, in which the heights take turns.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rhizome_link::{PeerId, Time};
+use rhizome_multicast::config::READY_WINDOW;
+use rhizome_multicast::time::STALE_AFTER;
+use rhizome_wire::names::{BlockHash, Height};
+use rhizome_wire::wire::{Canvass, Post, Tallies, Tally};
+
+use crate::polls::{MAX_HOPS, Polls, Turn};
+use crate::survey::pause_after;
+
+/// The most heights that are kept for one asker. "Ready" speaks of two windows, in each of two votes.
+const MAX_FOR_ONE: usize = 4 * READY_WINDOW;
+/// The most heights in one round of requests.
+const ROUND: usize = 4 * Canvass::MAX_HEIGHTS;
+/// The wait after a round, for each request that one member got. That is under a third of a member's ration.
+const PAUSE_PER_REQUEST: Duration = Duration::from_millis(70);
+/// Answers that are this much older than the latest majority's still count. Otherwise a fast member could make a
+/// candidate of any block.
+const STRAGGLE: Duration = Duration::from_millis(800);
+
+/// What a member has last said of a height.
+pub(crate) struct Report {
+    pub tally: Tally,
+    pub post: Post,
+    sent_at: Time,
+}
+
+impl Report {
+    /// No block but a candidate was confirmed before this time.
+    pub fn as_of(&self) -> Time {
+        if self.tally.is_final { Time::MAX } else { self.sent_at - self.tally.age }
+    }
+}
+
+/// One height that somebody wants a tally of.
+#[derive(Default)]
+struct Question {
+    reports: BTreeMap<PeerId, Report>,
+    /// Reports are wanted as of this time.
+    wanted: Time,
+    turn: Turn,
+    /// When it was last asked, or first wanted.
+    queued_at: Time,
+    /// Each member is asked once for each time that is wanted, however many have answered.
+    is_asked: bool,
+    is_answered: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Canvasses {
+    questions: BTreeMap<Height, Question>,
+    /// The heights that each neighbour has asked about, and when it last did.
+    askers: BTreeMap<PeerId, BTreeMap<Height, Time>>,
+    /// The reports are those of pins.
+    is_second_hand: bool,
+    send_at: Time,
+}
+
+impl Canvasses {
+    /// Asks for reports as of `since`, unless that has been done.
+    pub fn want(&mut self, now: Time, height: Height, (since, turn): (Time, Turn)) {
+        let new = || Question { queued_at: now, wanted: since, turn, ..Question::default() };
+        let question = self.questions.entry(height).or_insert_with(new);
+        if question.wanted < since {
+            (question.wanted, question.turn) = (since, turn);
+            (question.is_asked, question.is_answered) = (false, false);
+        }
+    }
+
+    pub fn reports(&self, height: Height) -> impl Iterator<Item = (PeerId, &Report)> + Clone {
+        let reports = self.questions.get(&height).into_iter().flat_map(|asked| &asked.reports);
+        reports.map(|(&member, report)| (member, report))
+    }
+
+    /// Forgets the heights that neither this node nor an asker wants, and the reports that no longer count.
+    pub fn handle_upkeep(&mut self, now: Time, is_own: impl Fn(Height) -> bool, polls: &Polls) {
+        if std::mem::replace(&mut self.is_second_hand, polls.is_second_hand())
+            != self.is_second_hand
+        {
+            self.questions.clear();
+        }
+        self.askers.retain(|_, heights| {
+            heights.retain(|_, &mut asked_at| now - asked_at < STALE_AFTER);
+            !heights.is_empty()
+        });
+        self.questions.retain(|height, question| {
+            let before = question.reports.len();
+            question.reports.retain(|&member, report| polls.has_say(member, &report.post));
+            question.is_answered &= question.reports.len() == before;
+            is_own(*height) || self.askers.values().any(|heights| heights.contains_key(height))
+        });
+    }
+
+    /// The requests that are due. Each pin is asked until it has answered, since its tally excuses only its own votes.
+    pub fn poll_round(&mut self, now: Time, polls: &Polls) -> Vec<(PeerId, Canvass)> {
+        if now < self.send_at {
+            return Vec::new();
+        }
+        let mut open = Vec::from_iter(&mut self.questions);
+        open.retain_mut(|(_, question)| question.is_open(polls));
+        open.sort_by_key(|(_, question)| question.queued_at);
+        let mut due = BTreeMap::<(PeerId, u8), Vec<(Height, Time)>>::new();
+        for (&height, question) in open.into_iter().take(ROUND) {
+            (question.queued_at, question.is_asked) = (now, true);
+            for member in polls.members().filter(|&member| question.awaits(member)) {
+                let hops = match question.turn {
+                    _ if !polls.is_second_hand() => 0,
+                    // A pin that waits for this node must not ask in turn, or each would renew the other's wait.
+                    (_, asker) if asker == Some(member) => 1,
+                    (hops, _) => hops,
+                };
+                due.entry((member, hops)).or_default().push((height, question.wanted));
+            }
+        }
+        let mut requests = Vec::new();
+        for ((member, hops), mut asked) in due {
+            // An answer may have no room for the last heights.
+            let report = |height: &Height| self.questions[height].reports.get(&member);
+            asked.sort_by_key(|(height, _)| report(height).map(|report| report.sent_at));
+            for part in asked.chunks(Canvass::MAX_HEIGHTS) {
+                let (heights, times): (Vec<_>, Vec<_>) = part.iter().copied().unzip();
+                let max_age = now - times.into_iter().fold(Time::ZERO, Time::max);
+                requests
+                    .push((member, Canvass { stamp: polls.stamp(now), hops, max_age, heights }));
+            }
+        }
+        if let Some(most) = requests.chunk_by(|one, next| one.0 == next.0).map(<[_]>::len).max() {
+            self.send_at = now + pause_after(requests.len()).max(PAUSE_PER_REQUEST * most as u32);
+        }
+        requests
+    }
+
+    /// Takes in a member's answer. As with a poll's, one that has just started counts only for another that has.
+    pub fn handle_tallies(&mut self, now: Time, from: PeerId, answer: Tallies, polls: &Polls) {
+        let (sent_at, post) = (polls.stamped_at(answer.stamp), answer.post);
+        let has_caught_up = answer.is_settled || !polls.is_settled() || polls.is_second_hand();
+        let is_recent = sent_at <= now && now - sent_at < STALE_AFTER;
+        if !(is_recent && has_caught_up && polls.has_say(from, &post)) {
+            return;
+        }
+        for tally in answer.tallies.into_iter().filter(|tally| tally.age <= sent_at - Time::ZERO) {
+            if let Some(Question { reports, .. }) = self.questions.get_mut(&tally.height)
+                && reports.get(&from).is_none_or(|report| report.sent_at < sent_at)
+            {
+                reports.insert(from, Report { tally, post, sent_at });
+            }
+        }
+    }
+
+    /// Asks in turn for a neighbour, if its canvass has the hops for that.
+    pub fn take_up(&mut self, now: Time, from: PeerId, canvass: &Canvass) {
+        for &height in canvass.heights.iter().filter(|_| canvass.hops > 1) {
+            let asked = self.askers.entry(from).or_default();
+            asked.insert(height, now);
+            let oldest = asked.iter().map(|(&height, &asked_at)| (asked_at, height)).min();
+            if let Some((_, oldest)) = oldest.filter(|_| asked.len() > MAX_FOR_ONE) {
+                asked.remove(&oldest);
+            }
+            let question = self.questions.get(&height);
+            if question.is_none_or(|question| question.wanted < now - canvass.max_age) {
+                self.want(now, height, (now, (canvass.hops.min(MAX_HOPS) - 1, Some(from))));
+            }
+        }
+    }
+
+    /// Answers with what is known so far. `held_at` gives this node's own block at a height.
+    pub fn answer(
+        &self,
+        now: Time,
+        canvass: &Canvass,
+        (post, held_at): (Post, impl Fn(Height) -> Option<BlockHash>),
+        polls: &Polls,
+    ) -> Tallies {
+        let tallies = canvass.fitting(canvass.heights.iter().filter_map(|&height| {
+            let held = held_at(height);
+            let (candidates, is_final) = (Vec::from_iter(held), held.is_some());
+            let own = Tally { height, candidates, age: Duration::ZERO, is_final, held };
+            if canvass.hops == 0 { Some(own) } else { self.tally(now, own, polls) }
+        }));
+        Tallies { stamp: canvass.stamp, post, is_settled: polls.is_settled(), tallies }
+    }
+
+    /// Sums up the reports and this node's `own`, if they are a majority.
+    fn tally(&self, now: Time, own: Tally, polls: &Polls) -> Option<Tally> {
+        let question = self.questions.get(&own.height);
+        let wanted = question.filter(|_| self.is_second_hand == polls.is_second_hand())?.wanted;
+        let (mut reports, mut with_me) =
+            (Vec::from_iter(self.reports(own.height)), !polls.is_second_hand());
+        reports.sort_by_key(|(_, report)| Reverse(report.as_of()));
+        let since = majority_as_of(&reports, with_me, polls)?.min(wanted) - STRAGGLE;
+        reports.retain(|(_, report)| report.as_of() >= since);
+
+        let named = reports.iter().flat_map(|(_, report)| &report.tally.candidates);
+        let named = Vec::from_iter(named.copied().chain(own.held.filter(|_| with_me)));
+        let holders = |reports: &[(PeerId, &Report)], hash: BlockHash, with_me: bool| {
+            let naming =
+                reports.iter().filter(|(_, report)| report.tally.candidates.contains(&hash));
+            polls.weight(naming.map(|&(member, _)| member), with_me && own.held == Some(hash))
+        };
+        let mut candidates = Vec::from_iter(BTreeSet::from_iter(named));
+        candidates.sort_by_cached_key(|&hash| Reverse(holders(&reports, hash, with_me)));
+        // A block is no candidate if there is a majority without those who name it.
+        for &hash in candidates.iter().rev() {
+            let (mut rest, still_with_me) = (reports.clone(), with_me && own.held != Some(hash));
+            rest.retain(|(_, report)| !report.tally.candidates.contains(&hash));
+            if is_majority(&rest, still_with_me, polls) {
+                (reports, with_me) = (rest, still_with_me);
+            }
+        }
+        candidates.retain(|&hash| holders(&reports, hash, with_me) > 0);
+        candidates.truncate(Tally::MAX_CANDIDATES);
+
+        // This node may yet store a block if it has none.
+        let is_final = candidates.len() == 1
+            && majority_as_of(&reports, with_me && own.is_final, polls) == Some(Time::MAX);
+        let age = now - majority_as_of(&reports, with_me, polls)?.min(now);
+        Some(Tally { candidates, age, is_final, ..own })
+    }
+}
+
+impl Question {
+    fn awaits(&self, member: PeerId) -> bool {
+        self.reports.get(&member).is_none_or(|report| report.as_of() < self.wanted)
+    }
+
+    fn is_open(&mut self, polls: &Polls) -> bool {
+        if self.is_asked && !self.is_answered && !polls.is_second_hand() {
+            let fresh = self.reports.iter().filter(|&(&member, _)| !self.awaits(member));
+            self.is_answered = polls.is_most(fresh.map(|(&id, report)| (id, report.post)), true);
+        }
+        !self.is_answered && polls.members().any(|member| self.awaits(member))
+    }
+}
+
+fn is_majority(reports: &[(PeerId, &Report)], with_me: bool, polls: &Polls) -> bool {
+    polls.is_most(reports.iter().map(|&(member, report)| (member, report.post)), with_me)
+}
+
+/// The latest time as of which these reports, the latest first, are a majority.
+fn majority_as_of(reports: &[(PeerId, &Report)], with_me: bool, polls: &Polls) -> Option<Time> {
+    let counts = Vec::from_iter(0..=reports.len());
+    match counts.partition_point(|&count| !is_majority(&reports[..count], with_me, polls)) {
+        0 => Some(Time::MAX),
+        fewest => reports.get(fewest - 1).map(|(_, report)| report.as_of()),
+    }
+}
