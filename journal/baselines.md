@@ -4,8 +4,8 @@
 p99 in every run, but Kadcast as a plain tree received fewer bytes.
 
 A comparison with a badly set-up rival says nothing. So we gave gossipsub and Kadcast the
-same links as Rhizome and then worked for their side. Commonware's shards came later, and
-are [at the end](#commonwares-shards). [docs/testing.md](../docs/testing.md#benchmarks) has the current figures.
+same links as Rhizome and then worked for their side. [Commonware's shards](#commonwares-shards) came later, and then
+[a model of RaptorCast](#24-nodes-and-a-model-of-raptorcast), which is the strongest. [docs/testing.md](../docs/testing.md#benchmarks) has the current figures.
 
 ## Getting TCP through the same links
 
@@ -278,3 +278,85 @@ The shards were hardly tuned at this size: 8 parts, with 24 of 30 needed at 300 
 Rehearsing the benchmark on later code, Rhizome was twice slow at the median too, with no promise broken. At `2fd9afd`, 300 Mbit/s and no loss, one seed
 gave 731 / 776 ms and then 476 / 524. At `c8091a7`, 1,000 Mbit/s and 5 % loss gave 607 / 717, where `d557613` gave 414 / 549. A rival would have won both.
 We suspect a rate that was measured too low, but did not look.
+
+## 24 nodes, and a model of RaptorCast
+
+**At 30 % loss Rhizome's p99 is 0.86 of the strongest rival's, where the aim was 0.5. On a clean line of 1 Gbit/s it loses two runs of three, by 44 ms and by 1 ms.
+Under the fast leader it loses two of three, by 67 and 78 ms.** Against the published crates alone it has 0.27 of the best p99 at 30 % loss, and 0.63 under the fast leader.
+
+Until now the only rival with two hops of erasure code ran on TCP, so our lead under loss was largely a lead over TCP. RaptorCast does the same over UDP, and now fixes its redundancy at 2.5.
+Its code is under the GPL, so `baselines/src/raptorcast.rs` is a model of our own; [baselines/](../baselines/README.md) says how it differs. Two hops at 30 % loss leave
+about half of the datagrams, so 2.5 is enough while every relay is honest. By that arithmetic, a fifth of them withholding would stop it. We did not play that.
+
+### The runs
+
+Real processes of `6b70efe5` on one machine of 32 EPYC cores without IFMA, which did nothing else, by `scripts/benchmarks.py --only rivals`. For each load and city all seven systems ran in turn.
+Every delivery had the right hash, and Rhizome broke no promise. The p99 is the second slowest of 115 deliveries, or the fourth of the fast leader's 360.
+
+The fast leader differs from its profile. It has 16 nodes for 2,000, every line is the profile's narrowest, and nobody withholds, which the baselines cannot play. The city is that of the first of its six producers.
+
+Cells are p50 / p99 / max in ms. *Busy* is the machine, and *Late* is the mean packet in the shaper.
+
+| Load | System | Frankfurt | Tokyo | Washington | Received | Busy | Late, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 300 Mbit/s, 30 % loss | Rhizome | 577 / 661 / 688 | 660 / 723 / 745 | 619 / 710 / 780 | 1.29 to 1.31 |  |  |
+|  | RaptorCast model, as shipped | 905 / 960 / 965 | 955 / 1,018 / 1,019 | 921 / 974 / 974 | 1.80 | 14% | 0.7 |
+|  | RaptorCast model, tuned | 767 / 822 / 824 | 774 / 858 / 862 | 788 / 812 / 816 | 1.32 to 1.33 | 10% to 11% | 0.7 |
+|  | Shards, as shipped | 4,359 / never / never | 4,579 / never / never | 3,885 / 7,534 / 8,023 | 2.19 to 2.74 | 12% to 15% | 0.8 to 0.9 |
+|  | Shards, tuned | did not start | 2,759 / 3,716 / 3,743 | 2,279 / 3,278 / 3,279 | 2.58 to 2.59 | 35% to 41% | 1.1 to 1.6 |
+|  | Gossipsub, tuned | 2,316 / 3,853 / 3,860 | 3,384 / 5,061 / 5,133 | 3,073 / 4,240 / 4,398 | 2.76 to 3.09 | 28% to 36% | 0.9 to 1.2 |
+|  | Kadcast, tuned | 2,303 / 2,574 / 2,616 | 1,798 / 2,669 / 2,673 | 2,333 / 2,632 / 2,704 | 1.30 to 1.34 | 18% to 20% | 0.8 |
+| 1 Gbit/s, no loss | Rhizome | 252 / 373 / 389 | 345 / 374 / 379 | 272 / 351 / 353 | 1.26 to 1.28 |  |  |
+|  | RaptorCast model, as shipped | 443 / 507 / 512 | 498 / 545 / 551 | 419 / 496 / 507 | 3.57 to 3.59 | 22% to 23% | 2.7 to 3.1 |
+|  | RaptorCast model, tuned | 288 / 331 / 358 | 329 / 420 / 422 | 321 / 344 / 361 | 1.52 | 11% | 1.3 to 1.5 |
+|  | Shards, as shipped | 522 / 747 / 751 | 640 / 1,495 / 1,539 | 504 / 850 / 874 | 3.12 to 3.30 | 24% to 25% | 3.1 to 5.0 |
+|  | Shards, tuned | 279 / 329 / 330 | 329 / 563 / 602 | 326 / 350 / 356 | 1.30 | 11% | 1.6 |
+|  | Gossipsub, tuned | 554 / 659 / 665 | 455 / 571 / 572 | 472 / 605 / 608 | 2.08 to 2.25 | 15% to 17% | 1.7 to 1.9 |
+|  | Kadcast, tuned | 618 / 829 / 830 | 712 / 993 / 1,021 | 642 / 794 / 804 | 1.14 | 11% to 12% | 0.8 |
+| Fast leader | Rhizome | 167 / 364 / 390 | 202 / 286 / 309 | 174 / 397 / 414 | 1.26 to 1.27 |  |  |
+|  | RaptorCast model, as shipped | 198 / 342 / 382 | 240 / 324 / 347 | 204 / 335 / 377 | 3.54 | 57% to 61% | 1.5 to 1.7 |
+|  | RaptorCast model, tuned | 180 / 297 / 307 | 208 / 321 / 329 | 189 / 319 / 325 | 1.78 | 28% | 1.1 |
+|  | Shards, as shipped | 522 / 979 / 1,400 | 593 / 1,436 / 1,642 | 731 / 1,152 / 1,188 | 2.57 to 2.64 | 41% to 44% | 2.9 to 3.3 |
+|  | Shards, tuned | 292 / 575 / 605 | 381 / 560 / 586 | 323 / 597 / 628 | 2.52 | 59% to 61% | 2.2 to 2.4 |
+|  | Gossipsub, tuned | 544 / 968 / 1,035 | 501 / 787 / 806 | 588 / 913 / 996 | 2.20 to 2.55 | 45% to 47% | 1.8 to 1.9 |
+|  | Kadcast, tuned | 436 / 1,409 / 1,580 | 552 / 1,332 / 1,518 | 397 / 696 / 776 | 1.24 | 31% to 32% | 0.9 |
+
+The tuned shards did not start from Frankfurt at 30 % loss, because their eight networks had not all connected within the warm-up.
+The devnet warned in the clean runs from Frankfurt and Washington that one packet in a hundred was over 6 ms late. Those are the two that Rhizome lost.
+The rivals send one block that is not timed and write nothing to disk, while Rhizome's first block counts and its clock stops after a sync.
+
+### Where Rhizome's time goes
+
+Four more runs from Frankfurt kept their traces. This is `rhizome explain` for the slowest node of one block each, which was chosen beforehand, in ms:
+
+| Run | p50 / p99 | Block | Its slowest node | Producer's uplink | Hops | Repair | CPU | Disk |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Clean, 24 nodes | 257 / 396 | 4 | 361 | 82 | 255 | 0 | 16 | 7 |
+| Clean, 12 nodes | 229 / 319 | 4 | 290 | 84 | 183 | 0 | 14 | 8 |
+| Fast leader, 16 nodes | 168 / 361 | 18 | 261 | 43 | 199 | 0 | 10 | 9 |
+| Fast leader, 10 nodes | 185 / 430 | 18 | 315 | 41 | 254 | 0 | 12 | 7 |
+
+**On the clean line it is the hops.** At 30 nodes we had guessed CPU. The limit of 204 ms is 67 for the block and about 137 for the quickest way to the farthest node, and the trees take 255 for that way.
+Rhizome had the lowest median in both runs that it lost, so it is the farthest nodes that pay for having twelve peers.
+
+**Under the fast leader it is the first turn.** Among 16 nodes, blocks 2 to 4 took 353 to 393 ms at p99, and the other 21 took 244 to 311. Among 10 the first three took 336 to 454.
+So on this seed the p99 is set in the chain's first second, which the rivals' untimed block spares them. We did not trace those blocks.
+
+### The trials
+
+One run each on seed 11, with 2 blocks, or 16 for the fast leader. Each entry ends with p50 / p99 in ms, and **bold** was chosen. Where two were level, we took the lower median.
+Gossipsub at 8 MiB, and Kadcast on the clean line, kept their earlier settings untried.
+
+| Load | System and what was varied | Trials |
+|---|---|---|
+| 30 % loss | RaptorCast: redundancy, KiB a message | as shipped: 976 / 1,043. **2.2, 2,048: 815 / 877.** 2.3, 512: 837 / 906. 2.6, 256: 906 / 993 |
+| | Shards: needed, parts, parity, networks | 0.4, 8, 0, 4: 3,081 / 3,804. **0.5, 32, 0.25, 8: 2,903 / 3,450** |
+| | Kadcast: redundancy, KiB | **0.62, 256: 1,824 / 2,137** |
+| Clean | RaptorCast | as shipped: 528 / 593. 1.02, 256: 408 / 443. **1.25, 256: 360 / 444.** 1.5, 256: 365 / 455. 2, 256: 400 / 491. 1.5, 64: 378 / 469 |
+| | Shards, with Reno | 0.6, 8: 368 / 465. 0.6, 16: 374 / 477. **0.8, 16: 334 / 424.** 0.45, 16: an error that was not kept, after a warm-up of only 4 s |
+| Fast leader | RaptorCast | as shipped: 183 / 349. 1.1, 256: 269 / 338. **1.5, 256: 163 / 329.** 2, 256: 144 / 340. 2.5, 1,024: 161 / 341 |
+| | Shards | 0.5, 8, 0, 1: 330 / 849. 0.4, 8, 0, 4: 514 / 820. **0.5, 16, 0.25, 8: 322 / 628** |
+| | Kadcast | 0.07, 128: 311 / 758. **0.1, 64: 350 / 701** |
+| | Gossipsub: peers | **3 + 3: 450 / 696.** (4 + 4) × 4: 404 / 1,650 |
+
+The four other networks of [the earlier table](benchmarks-0.3.md#against-other-systems-on-one-machine) were not played again. `baselines/settings.toml` at `d5b886c6` has their settings.
