@@ -16,7 +16,8 @@ use rhizome_link::{Grant, LinkStats, Losses, Time};
 use rhizome_trace::{Decision, Quantity};
 
 use super::baseline::Baselines;
-use super::limit::{ALIKE, Effect, FLOOR, LAPSE, Limit, Policy, SEARCH_STEP};
+use super::limit::{ALIKE, Effect, FLOOR, Limit, Policy, SEARCH_STEP};
+use super::peak::LAPSE;
 use super::sample::{Common, Evidence, Sample};
 use super::{FIRST_GUESS, Host, IDLE_AFTER, INTERVAL, MIN_LINK_PACKETS};
 use crate::slot::{Slot, Slots, median};

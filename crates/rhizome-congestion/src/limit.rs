@@ -26,7 +26,7 @@ use std::time::Duration;
 use rhizome_link::Time;
 use rhizome_trace::Decision;
 
-use super::peak::Peak;
+use super::peak::{LAPSE, Peak};
 use super::sample::{Evidence, SLIGHT_QUEUE, Sample};
 use super::{FIRST_GUESS, INTERVAL};
 use crate::slot::median;
@@ -47,8 +47,6 @@ pub(super) const ALIKE: f64 = 0.87;
 pub(super) const FIRST_STEP: f64 = 1.0 / 64.0;
 /// A limit whose step is at least this large has lost sight of its bottleneck.
 pub(super) const SEARCH_STEP: f64 = 0.25;
-/// How long a confirmation holds, and how long cuts can be undone. It spans the pause between blocks.
-pub(super) const LAPSE: Duration = Duration::from_secs(3);
 /// How long loss stays excused. Each new experiment slows one block a little.
 const EXCUSE: Duration = Duration::from_secs(16);
 /// The lowest rate, in bit/s.

@@ -1,10 +1,12 @@
 //! The best throughput of the last few seconds, as in BBR's max filter.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rhizome_link::Time;
 
-use super::limit::LAPSE;
+/// How long a confirmation holds, and how long cuts can be undone. It spans the pause between blocks.
+pub(super) const LAPSE: Duration = Duration::from_secs(3);
 
 /// The rates of the last [`LAPSE`] that no later one has exceeded, and their times. Oldest first.
 #[derive(Clone, Debug, Default)]

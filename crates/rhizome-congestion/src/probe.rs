@@ -15,7 +15,8 @@ use std::time::Duration;
 
 use rhizome_link::{BULK_OVERHEAD, Time, YOUTH};
 
-use super::limit::{ALIKE, Bottleneck, Effect, FIRST_STEP, HOLD, LAPSE, Limit, SEARCH_STEP};
+use super::limit::{ALIKE, Bottleneck, Effect, FIRST_STEP, HOLD, Limit, SEARCH_STEP};
+use super::peak::LAPSE;
 use super::sample::{Common, Sample};
 use super::{FIRST_GUESS, IDLE_AFTER, INTERVAL};
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 
-use super::limit::LAPSE;
+use super::peak::LAPSE;
 use crate::time::RUN_SLACK;
 
 /// No packet is waited for longer. A neighbour that reorders on purpose delays only its own repairs.

@@ -12,7 +12,8 @@ use rhizome_link::{LinkStats, Outward, Time};
 use rhizome_trace::Decision;
 
 use super::baseline::Baselines;
-use super::limit::{ALIKE, Bottleneck, Effect, HOLD, LAPSE, Limit, Policy};
+use super::limit::{ALIKE, Bottleneck, Effect, HOLD, Limit, Policy};
+use super::peak::LAPSE;
 use super::probe::Probe;
 use super::sample::{Common, Evidence, SLIGHT_QUEUE, Sample};
 use super::{FIRST_GUESS, Host, INTERVAL, MIN_LINK_PACKETS};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::link::LONGEST_RTT;
+use crate::time::LONGEST_RTT;
 use crate::{PeerId, Time};
 
 /// For each watched peer, the time of the first request since its last answer.

@@ -4,6 +4,9 @@ use std::fmt;
 use std::ops::{Add, AddAssign, Sub};
 use std::time::Duration;
 
+/// Longer than any honest round trip. A peer cannot stretch the timeout further by seeming far away.
+pub(crate) const LONGEST_RTT: Duration = Duration::from_secs(1);
+
 /// Nanoseconds since the driver's own start. Two nodes' times have nothing to do with each other.
 ///
 /// All arithmetic saturates, so [`Time::MAX`] can stand for "never".

@@ -1,9 +1,12 @@
 //! What can go wrong with each thing that a [`Node`](crate::Node) is asked to do.
 
 use std::io;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use crate::{ConfigError, NotReady, OpenError, RosterError, Stopped};
+use rhizome_mesh::{Genesis, KeyFileError};
+
+use crate::{NotReady, OpenError, RosterError, Stopped};
 
 /// Why a node did not start.
 #[derive(Debug, thiserror::Error)]
@@ -82,4 +85,84 @@ pub enum ReloadError {
     /// The roster cannot follow the one in force, or the node stopped.
     #[error(transparent)]
     Transport(#[from] rhizome_transport::ReloadError),
+}
+
+/// Why the settings cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    /// A file is missing or unreadable.
+    #[error("cannot read {0}: {1}")]
+    Read(PathBuf, io::Error),
+    /// The settings file is not TOML of the expected shape.
+    #[error("{0}: {1}")]
+    Syntax(PathBuf, String),
+    /// The key file is malformed.
+    #[error("{0}: {1}")]
+    Key(PathBuf, KeyFileError),
+    /// The roster file was refused.
+    #[error("{0}: {1}")]
+    Roster(PathBuf, RosterError),
+    /// The roster that a client gave is damaged or unreadable.
+    #[error(
+        "cannot read {0}, the roster that a client last gave this node: {1}; put the present roster in the roster file, and delete this one"
+    )]
+    GivenRoster(PathBuf, io::Error),
+    /// The key, the roster, the pins or a number cannot be used.
+    #[error(transparent)]
+    Transport(#[from] rhizome_transport::ConfigError),
+    /// The node could never sign, because hidden members forward nothing to its witnesses.
+    #[error(
+        "this hidden producer cannot reach its witnesses; give it a `[[pin]]` of a public member"
+    )]
+    NoPublicSentry,
+    /// Nodes that lack the blocks below the roster's `first_height` would report no gap for them.
+    #[error(
+        "the roster's `first_height` is {first}, but this node has had a block at height {block}"
+    )]
+    BlockBeforeFirstHeight {
+        /// The roster's `first_height`.
+        first: u64,
+        /// The lowest height at which the node's log has a block.
+        block: u64,
+    },
+    /// The roster would not admit blocks that the node holds, so no other node could fetch them.
+    #[error(
+        "the roster disowns {count} blocks that this node holds, from height {lowest} to {highest}, and nodes that lack them could never fetch them; to retire a producer, keep its entry and give it a `last_height`; if this is meant, as after a stolen key, say so with `--disown`"
+    )]
+    Disowning {
+        /// How many blocks the roster disowns, beyond those that the last roster did.
+        count: usize,
+        /// The lowest of their heights.
+        lowest: u64,
+        /// The highest.
+        highest: u64,
+    },
+    /// New members with empty disks could found an epoch of their own. The value is the line that prevents that.
+    #[error(
+        "the new members would be a quorum of the witnesses, and could start a chain of their own; admit them with `stake = 0`, and give them their stake once they are ready; if that has been done, or the others keep a third of the stake, put this line at the top of the roster: genesis = {0}"
+    )]
+    GenesisNeeded(Genesis),
+    /// New members could not tell whom to believe, so the roster would never take office.
+    #[error(
+        "the new members would have over two thirds of the stake, and so could never learn the epoch from the others; admit them with `stake = 0` first, and give them their stake once they are ready; a node that has missed that first roster must load it, or be restarted with this one"
+    )]
+    TooManyNewcomers,
+    /// The witnesses would change where the members [cannot form epochs](Roster::has_epochs).
+    #[error(
+        "with hidden members and under two public ones, witnesses cannot hand over; to change the `witnesses` lists of such a roster, or to change to or from one, stop publishing, wait until every member has the last block, and run `rhizome roster refound` on the new roster"
+    )]
+    NoHandover,
+    /// The node cannot tell whether a higher `first_height` would hide blocks.
+    #[error(
+        "a reload cannot raise `first_height` once the node's log has forgotten where the chain began"
+    )]
+    FirstHeightRaised,
+    /// The API would be open to the network.
+    #[error(
+        "the API address {0} is not loopback, so `api_token_file` is needed; `api_open` is for loopback only"
+    )]
+    TokenNeeded(SocketAddr),
+    /// The token could be guessed, or could not be sent in a header.
+    #[error("the API token must be at least {MIN_TOKEN_LEN} printable characters without spaces")]
+    WeakToken,
 }

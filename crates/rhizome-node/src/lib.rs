@@ -56,9 +56,9 @@ pub use api::fuzz::check as fuzz_api;
 #[cfg(feature = "http")]
 pub use api::{Api, RETRY_AFTER};
 pub use archive::Wanted;
-pub use config::{ApiConfig, Config, ConfigError, Settings};
+pub use config::{ApiConfig, Config, Settings};
 pub use docket::{Question, QuestionId, Questions};
-pub use error::{BlockError, LiftError, ReloadError, StartError};
+pub use error::{BlockError, ConfigError, LiftError, ReloadError, StartError};
 pub use evidence::{Case, CaseError};
 pub use layout::{LaidOutNode, Layout, LayoutError, NodePlan, write_key_file};
 pub use membership::ReloadOptions;

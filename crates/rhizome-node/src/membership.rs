@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tracing::{error, warn};
 
 use crate::config::{check_first_height, check_none_disowned, check_sentries};
-use crate::roster_file::RosterFiles;
+use crate::roster_file::{RosterFiles, forget_given_roster};
 use crate::runtime::Shared;
 use crate::store::{GivenRoster, Outline, SaveError, Store};
 use crate::succession::{self, Descent, Occasion, newest_block};
@@ -208,13 +208,6 @@ fn save_given_roster(
         SaveError::NotSaved(error) => ReloadError::Disk(error),
         SaveError::InDoubt(error) => ReloadError::InDoubt(error),
     })
-}
-
-pub(crate) fn forget_given_roster(store: &Store) {
-    warn!("the roster file has been edited, so it replaces the roster that a client gave");
-    if let Err(error) = GivenRoster::remove(store.disk()) {
-        error!(%error, "cannot remove the file `roster` from the data directory");
-    }
 }
 
 /// Runs work on a thread of its own. Thousands of keys take a while to check, and the caller's executor has

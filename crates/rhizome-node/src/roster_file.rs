@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use rhizome_mesh::Roster;
 
 use crate::ConfigError;
-use crate::store::{Directory, Edition, GivenRoster};
+use crate::store::{Directory, Edition, GivenRoster, Store};
 
 /// Where a node's roster comes from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,5 +48,12 @@ impl RosterFiles {
 
     fn bytes(&self) -> Result<Vec<u8>, ConfigError> {
         fs::read(&self.file).map_err(|error| ConfigError::Read(self.file.clone(), error))
+    }
+}
+
+pub(crate) fn forget_given_roster(store: &Store) {
+    tracing::warn!("the roster file has been edited, so it replaces the roster that a client gave");
+    if let Err(error) = GivenRoster::remove(store.disk()) {
+        tracing::error!(%error, "cannot remove the file `roster` from the data directory");
     }
 }

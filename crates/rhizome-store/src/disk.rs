@@ -12,9 +12,15 @@ use std::thread::{self, JoinHandle};
 use parking_lot::Mutex;
 use tracing::warn;
 
-use super::log::{LOG, MIRROR, STOPPED};
 use super::spare_names::{Kind, Names};
 use super::{BLOCKS, EVIDENCE, OpenError};
+
+pub const LOG: &str = "deliveries.log";
+
+pub const MIRROR: &str = "deliveries.mirror";
+
+/// Says where the mirror's records end. It exists only from a clean stop to the next start.
+pub const STOPPED: &str = "deliveries.stopped";
 
 /// Ends the name of a file that is to replace another.
 pub const NEW: &str = ".new";

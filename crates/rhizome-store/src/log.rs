@@ -21,12 +21,9 @@ use tracing::warn;
 
 use super::OpenError;
 use super::disk::{Disk, Writable};
+pub use super::disk::{LOG, MIRROR, STOPPED};
 use super::record::{Label, Record, SLOT};
 
-pub const LOG: &str = "deliveries.log";
-pub const MIRROR: &str = "deliveries.mirror";
-/// Says where the mirror's records end. It exists only from a clean stop to the next start.
-pub const STOPPED: &str = "deliveries.stopped";
 /// Far more than a log grows to, with a cut-off for every member of the largest roster.
 const MAX_LOG_BYTES: usize = 64 << 20;
 

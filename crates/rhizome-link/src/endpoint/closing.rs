@@ -9,8 +9,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::outbox::Outbox;
 use crate::link::COPIES;
+use crate::outbox::Outbox;
 use crate::wire::{Header, Index, Sealed};
 use crate::{Route, Time};
 

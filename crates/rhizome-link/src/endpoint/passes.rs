@@ -13,9 +13,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::outbox::Priority;
 use crate::cipher::{constant_time_eq, mac};
 use crate::noise::Noise;
+use crate::outbox::Priority;
 use crate::wire::{Key, Mac};
 use crate::{Budget, Dropped, Time};
 

@@ -12,7 +12,7 @@ use std::net::IpAddr;
 
 use rand::{Rng, RngExt};
 
-use crate::link::LONGEST_RTT;
+use crate::time::LONGEST_RTT;
 use crate::{Addresses, Lines, Route, Time};
 
 pub(super) type Token = [u8; 8];

@@ -14,16 +14,13 @@ use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::BlockName;
 use rhizome_wire::wire::{Flood, Frame, Query, Tag};
 
-use super::wait::Wait;
+use super::wait::{KEPT_FOR, Wait};
 
 /// How many times a node forwards another's query, and how many times it sends an offer unprompted.
 const REPEATS: u8 = 3;
 /// The most hops that an offer travels. It is several times the diameter of any mesh, and stops one
 /// that goes round in a circle. A query needs no count, which anyone could falsify: it goes stale.
 const MAX_HOPS: u8 = 16;
-/// How long a search is kept after it was last of use. A flooded query that comes meanwhile is a
-/// duplicate, and is not passed on again.
-pub(super) const KEPT_FOR: Duration = Duration::from_millis(1500);
 /// How long a node goes on pulling a block for its neighbours after their last feedback on it.
 const RELAY_FOR: Duration = Duration::from_millis(600);
 /// Once a search is this old, feedback no longer prolongs the pulling for neighbours.

@@ -10,7 +10,10 @@ use rhizome_multicast::slot::{Slot, SlotSet};
 use rhizome_wire::wire::Flood;
 
 use super::GIVE_UP_AFTER;
-use super::one::KEPT_FOR;
+
+/// How long a search is kept after it was last of use. A flooded query that comes meanwhile is a
+/// duplicate, and is not passed on again.
+pub(super) const KEPT_FOR: Duration = Duration::from_millis(1500);
 
 /// How long a node asks only its store and its neighbours, before it floods the query to the whole
 /// mesh.

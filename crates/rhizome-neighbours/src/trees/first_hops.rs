@@ -12,10 +12,12 @@ use rhizome_link::Time;
 use rhizome_overlay::MAX_NEIGHBOURS;
 use rhizome_wire::wire::{Advert, Advertised, STRIPES};
 
-use super::forest::REFRESH;
 use super::link_cost::LinkCost;
 use super::plausibility::LONGEST_WAY_MS;
 use crate::slot::{PerSlot, Slot, Slots};
+
+/// The interval at which an unchanged advert is sent again.
+pub(super) const REFRESH: Duration = Duration::from_secs(1);
 
 /// Added to the cost of a neighbour that has over twice its share of the stripes, among a full set.
 const CROWDED_MS: f32 = 100.0;

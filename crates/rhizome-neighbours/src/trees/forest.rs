@@ -11,24 +11,19 @@ use rhizome_link::Time;
 use rhizome_overlay::PublicKey;
 use rhizome_wire::wire::{Advert, Advertised, STRIPES};
 
-use super::first_hops::FirstHops;
+use super::first_hops::{FirstHops, REFRESH};
 use super::link_cost::LinkCost;
 use super::parents::{Inputs, Parents, Route, Subtree};
 use super::plausibility::{Bounds, LONGEST_WAY_MS, discount_subtrees};
-use super::size::Size;
+use super::size::{Size, USUAL_TREE_DELAY_MS};
 use super::urgency::Urgency;
 use crate::slot::{Slot, Slots, median};
 use crate::time::{Timer, in_ms};
 
 /// How many times a changed advert is sent. At 30 % loss all copies are lost once in 120 times.
 const COPIES: u8 = 4;
-/// The interval at which an unchanged advert is sent again.
-pub(super) const REFRESH: Duration = Duration::from_secs(1);
 /// How long a new forest takes to find good routes.
 const YOUNG_FOR: Duration = Duration::from_millis(1500);
-/// The tree delay (the time from the producer to the farthest nodes) that is assumed until the
-/// producer has measured it. It is about right for a worldwide mesh.
-pub const USUAL_TREE_DELAY_MS: u16 = 240;
 /// The producer ignores smaller changes of the tree delay, because each is advertised to every
 /// node.
 const TREE_DELAY_STEP_MS: u16 = 15;

@@ -39,12 +39,14 @@ use rhizome_wire::header::{Header, Hub};
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Advert, MAX_ADVERTS};
 
-use self::forest::{Care, REFRESH};
-pub use self::forest::{Forest, USUAL_TREE_DELAY_MS};
+use self::first_hops::REFRESH;
+use self::forest::Care;
+pub use self::forest::Forest;
 use self::link_cost::{LinkCost, discount_rate, stripe_time};
 pub use self::plausibility::LONGEST_WAY_MS;
 use self::size::OwnLoad;
 pub use self::size::Size;
+pub use self::size::USUAL_TREE_DELAY_MS;
 pub use self::urgency::Urgency;
 use crate::config::Config;
 use crate::neighbours::Neighbours;

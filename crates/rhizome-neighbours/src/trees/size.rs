@@ -12,8 +12,11 @@ use rhizome_overlay::PublicKey;
 use rhizome_wire::header::Header;
 use rhizome_wire::wire::STRIPES;
 
-use super::USUAL_TREE_DELAY_MS;
 use crate::time::{LIVE_FOR, in_ms};
+
+/// The tree delay (the time from the producer to the farthest nodes) that is assumed until the
+/// producer has measured it. It is about right for a worldwide mesh.
+pub const USUAL_TREE_DELAY_MS: u16 = 240;
 
 /// A divisor of [`STRIPES`].
 const SMALL_STRIPES: usize = 8;

@@ -37,7 +37,7 @@ use self::wire::{CLOSED, DECLINED, History, MAX_RUNS, Nonce, Said};
 pub(crate) use self::witnesses::lacks_a_public_sentry;
 use self::witnesses::{Witnesses, office_of};
 use crate::store::Ledger;
-use crate::{Node, NotReady, PublishError};
+use crate::{NotReady, PublishError};
 
 /// What a witness answers from. No method may wait for the disk.
 pub trait Records {
@@ -109,7 +109,7 @@ impl Chain {
         mesh.synced(now).map_err(|reason| PublishError::NotReady(reason.into()))?;
         self.readiness().map_err(PublishError::NotReady)?;
         let previous = mesh.step_from(height);
-        if height > previous.plus(Node::MAX_STEP) && !may_leap {
+        if height > previous.plus(rhizome_transport::Publish::MAX_STEP) && !may_leap {
             Err(PublishError::Leap { previous })
         } else if Some(height) <= mesh.newest_signed()
             || mesh.is_closed(height)

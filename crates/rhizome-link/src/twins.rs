@@ -30,7 +30,7 @@ type Id = [u8; ID_LEN];
 /// The id, a serial number, the other ids, and the MAC.
 pub(crate) type Card = [u8; ID_LEN * (2 + NAMED) + MAC_LEN];
 
-pub(super) struct Twins {
+pub(crate) struct Twins {
     key: Zeroizing<[u8; 32]>,
     id: Id,
     serial: u64,

@@ -11,7 +11,7 @@ const CAPACITY_FOR_REPLIES: usize = CAPACITY / 2;
 
 /// What becomes of a datagram when room is short.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Priority {
+pub(crate) enum Priority {
     Kept,
     /// A reply to a source that anyone could have forged.
     Expendable,
@@ -37,7 +37,7 @@ impl Outbox {
         self.send(to, message.to_bytes(self.network), copies);
     }
 
-    pub(super) fn reply(&mut self, to: Route, message: Message, priority: Priority) {
+    pub(crate) fn reply(&mut self, to: Route, message: Message, priority: Priority) {
         let datagram = message.to_bytes(self.network);
         let is_expendable = priority == Priority::Expendable;
         let sending = Sending { is_expendable, ..Sending::single(to, datagram.len()) };
