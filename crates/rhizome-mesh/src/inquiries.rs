@@ -24,7 +24,7 @@ use rhizome_wire::wire::{Names, NamesRequest, Post};
 use crate::canvass::Canvasses;
 use crate::gate::Gate;
 use crate::polls::{Holdings, Polls};
-use crate::rechecks::{self, Rechecks};
+use crate::rechecks::{self, ASK_AGAIN_AFTER, Rechecks, SETTLE_AFTER};
 use crate::search::Searches;
 use crate::survey::Survey;
 use crate::table::{Entry, Table};
@@ -33,10 +33,6 @@ use crate::table::{Entry, Table};
 const MAX_SOUGHT: usize = 16;
 /// A survey also covers the awaited heights that are this near to the first, since one page names them all.
 const NEARBY: u64 = 10;
-/// A block may still be spreading, so those who have named none are asked once more after this time.
-pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(400);
-/// How long a survey waits for over half to agree, before it goes by fewer.
-pub(crate) const SETTLE_AFTER: Duration = Duration::from_millis(800);
 /// How long it waits for over half to answer.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 /// The wait after an inquiry that has brought no block. Each further one doubles the wait.

@@ -16,8 +16,13 @@ use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::wire::Tally;
 
 use crate::canvass::Canvasses;
-use crate::inquiries::{ASK_AGAIN_AFTER, SETTLE_AFTER};
 use crate::polls::{Holdings, OWN_TURN, Polls};
+
+/// A block may still be spreading, so those who have named none are asked once more after this time.
+pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(400);
+
+/// How long a survey waits for over half to agree, before it goes by fewer.
+pub(crate) const SETTLE_AFTER: Duration = Duration::from_millis(800);
 
 /// A pin names a block that this node does not refuse.
 struct Lead {

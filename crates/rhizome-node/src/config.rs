@@ -3,14 +3,15 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fmt, fs, io};
+use std::{fmt, fs};
 
-use rhizome_mesh::{Identity, Judge, MemberAddress, Pin, Roster, RosterError, Standing, Tuning};
+use rhizome_mesh::{Identity, Judge, MemberAddress, Pin, Roster, Standing, Tuning};
 use rhizome_transport::{DEFAULT_PORT, TransportConfig, own_entry};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::TokenFile;
+use crate::error::MIN_TOKEN_LEN;
 use crate::roster_file::{RosterFiles, RosterSource};
 use crate::store::{Directory, Disk, Label, Ledger, OpenError, Opening, Outline, Store};
 use crate::succession::{self, Descent, Occasion};
@@ -19,7 +20,6 @@ use crate::{ConfigError, Signer, SocketSigner, StartError};
 /// Twice the 64 blocks that a returning node must be able to fetch, because that window moves while it
 /// catches up.
 const DEFAULT_RETAIN_BLOCKS: usize = 128;
-const MIN_TOKEN_LEN: usize = 16;
 
 /// The contents of `rhizome.toml`. Whatever is left out gets its default in [`Settings::resolve`].
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]

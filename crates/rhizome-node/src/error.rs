@@ -8,6 +8,8 @@ use rhizome_mesh::{Genesis, KeyFileError};
 
 use crate::{NotReady, OpenError, RosterError, Stopped};
 
+pub(crate) const MIN_TOKEN_LEN: usize = 16;
+
 /// Why a node did not start.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {

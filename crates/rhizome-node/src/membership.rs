@@ -7,12 +7,12 @@ use bytes::Bytes;
 use rhizome_mesh::{Pin, Roster};
 use serde::Deserialize;
 use tokio::sync::oneshot;
-use tracing::{error, warn};
+use tracing::error;
 
 use crate::config::{check_first_height, check_none_disowned, check_sentries};
 use crate::roster_file::{RosterFiles, forget_given_roster};
 use crate::runtime::Shared;
-use crate::store::{GivenRoster, Outline, SaveError, Store};
+use crate::store::{GivenRoster, Outline, SaveError};
 use crate::succession::{self, Descent, Occasion, newest_block};
 use crate::{ConfigError, Node, ReloadError, Reloaded, RosterSource, Settings, Stopped};
 
