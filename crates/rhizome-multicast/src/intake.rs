@@ -286,6 +286,11 @@ impl<B: Backend> Intake<B> {
         self.verifier.set_patience(patience);
     }
 
+    /// See [`Verifier::set_heavy_load`].
+    pub fn set_heavy_load(&mut self, is_heavy: bool) {
+        self.verifier.set_heavy_load(is_heavy);
+    }
+
     /// When the next batch is due.
     pub fn poll_timeout(&self, around: &Neighbourhood) -> Time {
         self.verifier.poll_timeout(around)

@@ -239,7 +239,9 @@ impl<B: Backend> Multicast<B> {
         let task = self.out.tasks.pop_front();
         let batch = || {
             let batch = self.intake.poll_batch(now, &self.transfers, &self.around)?;
-            self.out.counters.checks += 1;
+            if let Task::Verify { batches, .. } = &batch {
+                self.out.counters.checks += batches.len() as u64;
+            }
             Some(batch)
         };
         task.or_else(batch).or_else(|| self.intake.poll_unlisted())

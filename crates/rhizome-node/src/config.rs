@@ -64,7 +64,7 @@ pub struct Settings {
     pub publish_quorum: Option<usize>,
     /// See [`Config::publish_copies`]. By default 2.
     pub publish_copies: Option<usize>,
-    /// See [`Config::workers`]. By default 2, and up to 6 on a producer with cores to spare.
+    /// See [`Config::workers`]. By default one fewer than the cores, from 2 to 6.
     pub workers: Option<usize>,
     /// See [`Config::client_judges`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -50,7 +50,7 @@ pub struct TransportConfig {
     pub publish_quorum: Option<usize>,
     /// How many neighbours should hold a block of its own before a later one pushes it out.
     pub publish_copies: usize,
-    /// Threads for verifying, decoding and committing. By default two, and up to six on a producer.
+    /// Threads for verifying, decoding and committing. By default one fewer than the cores, from two to six.
     pub workers: Option<usize>,
     // A judge keeps a producer from taking heights that it does not lead, as one validator did under random leaders. It
     // is off because only the host knows the leaders. Set it when the roster's schedule cannot name them. The gain is a
@@ -147,15 +147,22 @@ impl TransportConfig {
 
     /// [`workers`](Self::workers), or its default.
     pub fn worker_count(&self) -> usize {
-        // A producer's commitments are on the critical path, and they spread well over cores.
-        let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        let is_producer = self.member().is_some_and(|member| member.producer);
-        self.workers.unwrap_or(if is_producer { (cores - 1).clamp(2, 6) } else { 2 })
+        self.workers.unwrap_or_else(|| (cores() - 1).clamp(2, 6))
     }
 
     fn member(&self) -> Option<&Member> {
         self.roster.find(&self.identity.key()).map(|id| self.roster.member(id))
     }
+}
+
+/// How many cores the process may use.
+fn cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+/// Whether workers have enough cores to take all jobs, which are two thirds of a relay's work.
+pub(crate) fn has_spare_cores() -> bool {
+    cores() >= 3
 }
 
 /// The roster's entry for this node, if it has one. It is an error if the node cannot live up to it.

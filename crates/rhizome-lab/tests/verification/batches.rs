@@ -197,3 +197,49 @@ fn a_peer_stays_cut_off_until_that_is_lifted_and_can_then_be_cut_off_again() {
         assert!(is_back(&mut scene));
     }
 }
+
+#[test]
+fn under_heavy_load_a_job_goes_on_to_a_senders_next_20_only_if_its_last_have_passed() {
+    let (mut scene, block) = (Scene::new(), Block::by(FIRST, 1, 6));
+    scene.announce(FIRST, &block);
+    scene.mesh().set_heavy_load(true);
+    scene.hold_workers(true);
+    scene.send_good(FIRST, &block.part(0), 20);
+    scene.world.run(30);
+    scene.send_good(FIRST, &block.part(1), 20);
+    scene.send_bad(FIRST, &block.part(2), 100);
+    scene.world.run_job(VICTIM, 0);
+    scene.world.run(5);
+    assert_eq!(scene.waiting_checks(), [120]);
+
+    DRAWS.take();
+    scene.world.run_job(VICTIM, 0);
+    let draws = DRAWS.take();
+    assert!(matches!(draws[..], [good, bad] if good != bad), "{draws:?}");
+    scene.hold_workers(false);
+    scene.world.run(5);
+    assert_eq!(scene.cut_offs(), [(FIRST, 20)]);
+
+    // The ranks that the unseen pieces had raised are taken back.
+    scene.send_header(SECOND, &block);
+    (0..6).for_each(|generation| scene.send_good(SECOND, &block.part(generation), 36));
+    assert!(scene.delivers(1));
+}
+
+#[test]
+fn under_heavy_load_a_failed_batch_costs_another_sender_none_of_its_later_pieces() {
+    let (mut scene, block) = (Scene::new(), Block::by(FIRST, 1, 2));
+    scene.announce(FIRST, &block);
+    scene.mesh().set_heavy_load(true);
+    scene.hold_workers(true);
+    scene.send_good(SECOND, &block.part(0), 36);
+    scene.send_good(SECOND, &block.part(1), 36);
+    scene.send_bad(FIRST, &block.part(0), 70);
+    scene.world.run(5);
+    assert_eq!(scene.waiting_checks(), [142]);
+
+    scene.hold_workers(false);
+    assert!(scene.delivers(1));
+    assert_eq!(scene.cut_offs(), [(FIRST, 20)]);
+    assert_eq!(scene.mesh().counters().bad_pieces, 1);
+}

@@ -61,6 +61,12 @@ impl<B: Backend> Mesh<B> {
         self.multicast.overlay.enable_offload();
     }
 
+    /// Says whether the driver gives all jobs to workers that have cores of their own. Jobs that verify pieces are
+    /// then longer, and more of them run at once.
+    pub fn set_heavy_load(&mut self, is_heavy: bool) {
+        self.multicast.intake.set_heavy_load(is_heavy);
+    }
+
     /// Starts to look out for another process with this node's key. `process` is random and new at every start.
     pub fn watch_for_twins(&mut self, process: [u8; 8]) {
         self.multicast.overlay.watch_for_twins(&self.multicast.config.identity, process);

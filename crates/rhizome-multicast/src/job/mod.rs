@@ -56,7 +56,8 @@ pub enum Task<B: Backend> {
     },
     Verify {
         challenge: Challenge<B>,
-        suspects: Suspects<B>,
+        /// They are verified one after another.
+        batches: Vec<Suspects<B>>,
     },
     Decode {
         block: BlockId,
@@ -126,10 +127,11 @@ impl<B: Backend> Job<B> {
                     .ok_or(bytes);
                 Outcome::Manifest { from, block, generation, found }
             }
-            Task::Verify { challenge, suspects } => {
-                let mut senders: Vec<_> = suspects.runs.iter().map(|run| run.sender).collect();
+            Task::Verify { challenge, batches } => {
+                let runs = batches.iter().flat_map(|batch| &batch.runs);
+                let mut senders: Vec<_> = runs.map(|run| run.sender).collect();
                 senders.dedup();
-                Outcome::Verified { senders, verdicts: verify::verify(&challenge, suspects) }
+                Outcome::Verified { senders, verdicts: verify::verify(&challenge, batches) }
             }
             Task::Decode { block, generation, shape, rows } => {
                 Outcome::Decoded { block, generation, chunk: B::decode(B::rows(&rows), shape) }
@@ -168,21 +170,7 @@ impl<B: Backend> Job<B> {
                 let signatures = usize::from(!is_checked);
                 Work { signatures, decompressed: pieces(header, *generation), ..none }
             }
-            Task::Verify { suspects, .. } => {
-                let undecoded = || suspects.runs.iter().filter(|run| run.decoded.is_none());
-                let mut touched: Vec<_> =
-                    undecoded().map(|run| (run.block.height, run.generation)).collect();
-                let batch_pieces = undecoded().map(|run| run.len).sum();
-                touched.sort_unstable();
-                touched.dedup();
-                Work {
-                    checks: usize::from(batch_pieces > 0),
-                    batch_generations: touched.len(),
-                    batch_pieces,
-                    explained: suspects.pieces.len() - batch_pieces,
-                    ..none
-                }
-            }
+            Task::Verify { batches, .. } => verify::work(batches),
             Task::Decode { shape, .. } => Work { decoded: shape.pieces, ..none },
             Task::Parity { geometry, .. } => Work { parity_from: geometry.block_len(), ..none },
             Task::Restore(restore) => restore.work(),

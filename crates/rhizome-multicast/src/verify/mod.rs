@@ -6,7 +6,8 @@
 //!
 //! Invariants:
 //! - A sender is in one batch at a time, with at most [`MAX_PER_SENDER`] pieces, and its first bad
-//!   piece cuts it off. So no more than that many of its bad pieces are ever examined.
+//!   piece cuts it off. So no more than that many of its bad pieces are ever examined. A job may hold
+//!   several batches, but goes on to a sender's next one only if its last has passed.
 //! - A neighbour whose pieces have gone unverified for [`MAX_UNVERIFIED`] is sent none. So however
 //!   short of CPU the node is, a polluter gets nothing for longer than that after its first bad piece.
 //! - A piece is verified only against the manifest that its sender meant, which the piece names by
@@ -55,6 +56,10 @@ const MAX_PER_SENDER: usize = 20;
 const MAX_UNVERIFIED: Duration = Duration::from_millis(50);
 /// With this many batches running, pieces wait, and so the next batch is larger and cheaper.
 const MAX_BATCHES: usize = 2;
+/// The most jobs under [heavy load](Verifier::set_heavy_load).
+const MAX_HEAVY_JOBS: usize = 4;
+/// Such a job takes further batches until it has so many pieces, which is about 5 ms of work.
+const HEAVY_JOB_PIECES: usize = 64 * MAX_PER_SENDER;
 /// Each slot has a turn to lead a batch, and then the strays have this one.
 const STRAYS_TURN: usize = MAX_NEIGHBOURS;
 /// How many ended transfers' manifests are kept for strays: 5 MB, for blocks of 8 MiB.
@@ -86,8 +91,9 @@ struct Inbound<B: Backend> {
     last_binding: Option<(BlockId, usize, Binding)>,
 }
 
-/// One sender's pieces in a running batch.
+/// One sender's pieces in a running job.
 struct Examining {
+    /// The most in any one batch.
     pieces: u32,
     /// Since when the first of these pieces could have been verified.
     since: Time,
@@ -110,7 +116,9 @@ pub struct Verifier<B: Backend> {
     strays: Strays<B>,
     /// The transfers that ended last, newest first.
     ended: VecDeque<Ended>,
+    /// How many jobs have batches.
     running: usize,
+    has_heavy_load: bool,
     /// Who chose the generators of the last batch: a slot, or [`STRAYS_TURN`].
     last_turn: usize,
     /// By roster id, so that a new link changes nothing.
@@ -135,6 +143,7 @@ impl<B: Backend> Verifier<B> {
             strays: Strays::default(),
             ended: VecDeque::new(),
             running: 0,
+            has_heavy_load: false,
             last_turn: STRAYS_TURN,
             busy: BTreeMap::new(),
             manifests: BTreeMap::new(),
@@ -417,6 +426,16 @@ impl<B: Backend> Verifier<B> {
         self.patience = patience;
     }
 
+    /// Under heavy load a job holds a series of batches. A sender's next batch then starts as soon as its last has
+    /// passed, with no round trip through the packet thread.
+    pub fn set_heavy_load(&mut self, is_heavy: bool) {
+        self.has_heavy_load = is_heavy;
+    }
+
+    fn has_room_for_job(&self) -> bool {
+        self.running < if self.has_heavy_load { MAX_HEAVY_JOBS } else { MAX_BATCHES }
+    }
+
     /// When the next batch is due.
     pub fn poll_timeout(&self, around: &Neighbourhood) -> Time {
         self.due_times(around).map(|(_, at)| at).min().unwrap_or(Time::MAX)
@@ -429,24 +448,27 @@ impl<B: Backend> Verifier<B> {
         transfers: &Transfers<B>,
         around: &Neighbourhood,
     ) -> Option<Task<B>> {
-        if self.running >= MAX_BATCHES {
+        if !self.has_room_for_job() {
             return None;
         }
-        let (generators, suspects) = loop {
+        let (generators, batches) = loop {
             self.last_turn = self.next_turn(now, around)?;
             if self.last_turn != STRAYS_TURN {
-                break self.batch_of_neighbours(now, self.last_turn, transfers, around)?;
-            } else if let Some(batch) = self.batch_of_strays(transfers, around) {
-                break batch;
+                break self.batches_of_neighbours(now, self.last_turn, transfers, around)?;
+            } else if let Some((generators, batch)) = self.batch_of_strays(transfers, around) {
+                break (generators, vec![batch]);
             }
         };
         self.running += 1;
-        for runs in suspects.runs.chunk_by(|a, b| a.sender == b.sender) {
-            let since = runs.iter().map(|run| run.checkable_since).fold(Time::MAX, Time::min);
-            let batch = Examining { pieces: runs.iter().map(|run| run.len as u32).sum(), since };
-            self.busy.insert(runs[0].sender, batch);
+        for runs in
+            batches.iter().flat_map(|batch| batch.runs.chunk_by(|a, b| a.sender == b.sender))
+        {
+            let none = Examining { pieces: 0, since: Time::MAX };
+            let Examining { pieces, since } = self.busy.entry(runs[0].sender).or_insert(none);
+            *since = runs.iter().map(|run| run.checkable_since).fold(*since, Time::min);
+            *pieces = runs.iter().map(|run| run.len as u32).sum::<u32>().max(*pieces);
         }
-        Some(Task::Verify { challenge: self.challenge(&generators), suspects })
+        Some(Task::Verify { challenge: self.challenge(&generators), batches })
     }
 
     /// How many of a sender's pieces are being examined.
@@ -472,7 +494,7 @@ impl<B: Backend> Verifier<B> {
 
     /// The neighbours that could lead a batch, and when that is due for each.
     fn due_times(&self, around: &Neighbourhood) -> impl Iterator<Item = (Slot, Time)> {
-        let senders = self.senders.iter().filter(|_| self.running < MAX_BATCHES);
+        let senders = self.senders.iter().filter(|_| self.has_room_for_job());
         senders.filter_map(|(slot, Inbound { inbox, .. })| {
             let waited_at = inbox.first_arrived()? + self.patience;
             let sender = around.neighbours.get(slot)?;
@@ -489,14 +511,14 @@ impl<B: Backend> Verifier<B> {
         turns.min_by_key(|&turn| (turn <= self.last_turn, turn))
     }
 
-    /// A batch against the generators of the `leader`'s next block, which other neighbours may join.
-    fn batch_of_neighbours(
+    /// Batches against the generators of the `leader`'s next block, which other neighbours may join.
+    fn batches_of_neighbours(
         &mut self,
         now: Time,
         leader: Slot,
         transfers: &Transfers<B>,
         around: &Neighbourhood,
-    ) -> Option<(Bytes, Suspects<B>)> {
+    ) -> Option<(Bytes, Vec<Suspects<B>>)> {
         let id = self.senders.get(leader)?.inbox.next_block()?;
         let first = transfers.find(id)?.block();
         let find = |other| {
@@ -505,19 +527,27 @@ impl<B: Backend> Verifier<B> {
         let generators = |block: &Assembly<B>| block.header().fields().generators;
         let accepts =
             |other| find(other).is_some_and(|block| generators(block) == generators(first));
-        let mut suspects =
-            Suspects { pieces: Vec::with_capacity(4 * self.batch), runs: Vec::new() };
-        for (slot, Inbound { inbox, .. }) in self.senders.iter_mut() {
-            let Some(neighbour) = around.neighbours.get(slot) else { continue };
-            if !self.busy.contains_key(&neighbour.id)
-                && inbox.joins(now, self.batch, neighbour.run_ends_at)
-            {
-                add_runs(&mut suspects, inbox.take(self.batch, accepts), |origin| {
-                    grounds(find(origin.block)?, origin.generation)
-                });
+        let (mut batches, mut taken) = (Vec::with_capacity(1), 0);
+        while batches.is_empty() || (self.has_heavy_load && taken < HEAVY_JOB_PIECES) {
+            let mut suspects =
+                Suspects { pieces: Vec::with_capacity(4 * self.batch), runs: Vec::new() };
+            for (slot, Inbound { inbox, .. }) in self.senders.iter_mut() {
+                let Some(neighbour) = around.neighbours.get(slot) else { continue };
+                if !self.busy.contains_key(&neighbour.id)
+                    && inbox.joins(now, self.batch, neighbour.run_ends_at)
+                {
+                    add_runs(&mut suspects, inbox.take(self.batch, accepts), |origin| {
+                        grounds(find(origin.block)?, origin.generation)
+                    });
+                }
             }
+            if suspects.pieces.is_empty() {
+                break;
+            }
+            taken += suspects.pieces.len();
+            batches.push(suspects);
         }
-        Some((first.generators().clone(), suspects))
+        Some((first.generators().clone(), batches))
     }
 
     /// Takes one sender's next strays. They make no batch if it is cut off or their manifests are gone.

@@ -20,6 +20,7 @@ use super::engine::{Engine, Message, Remote};
 use super::fetching::Fetching;
 use super::mailbox::Mailbox;
 use super::network::Network;
+use crate::config::has_spare_cores;
 use crate::reloaded::Succession;
 use crate::sans_io::{Dispatcher, Environment, Outcome, Repeat, Vitals};
 use crate::signer::{SignError, Signing};
@@ -129,7 +130,11 @@ impl<H: Host> Driver<H> {
             network,
             clock: Clock::start(),
             arrivals: Arrivals::default(),
-            dispatcher: Dispatcher::default(),
+            dispatcher: if has_spare_cores() {
+                Dispatcher::with_spare_cores()
+            } else {
+                Dispatcher::default()
+            },
             fetching: Fetching::default(),
             readers: Readers::default(),
             out: Vec::new(),

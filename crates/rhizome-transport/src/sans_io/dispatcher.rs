@@ -14,6 +14,7 @@ use rhizome_link::Time;
 use rhizome_mesh::{Allowance, Backend, Event, Height, Mesh};
 
 use super::environment::Environment;
+use super::load::Load;
 use super::publishing::{Publish, Publishing, Repeat};
 use super::vitals::Vitals;
 use crate::PublishError;
@@ -24,6 +25,8 @@ const SEND_EVERY: Duration = Duration::from_millis(1);
 /// `R` is the environment's [`Reply`](Environment::Reply).
 pub struct Dispatcher<R> {
     allowance: Allowance,
+    /// `None` on a machine with too few cores to spread the work.
+    load: Option<Load>,
     publishing: Publishing<R>,
     vitals: Vitals,
 }
@@ -32,6 +35,7 @@ impl<R> Default for Dispatcher<R> {
     fn default() -> Self {
         Self {
             allowance: Allowance::default(),
+            load: None,
             publishing: Publishing::default(),
             vitals: Vitals::default(),
         }
@@ -39,6 +43,16 @@ impl<R> Default for Dispatcher<R> {
 }
 
 impl<R> Dispatcher<R> {
+    /// For a machine whose workers have cores of their own. Under heavy load they get every job.
+    pub fn with_spare_cores() -> Self {
+        Self { load: Some(Load::default()), ..Self::default() }
+    }
+
+    /// Whether the packet thread should leave all that it can to other threads.
+    pub fn has_heavy_load(&self) -> bool {
+        self.load.as_ref().is_some_and(Load::is_heavy)
+    }
+
     pub(crate) fn vitals(&self) -> &Vitals {
         &self.vitals
     }
@@ -51,6 +65,9 @@ impl<R> Dispatcher<R> {
     /// Says how many datagrams were waiting in the socket. A backlog keeps jobs off this thread.
     pub fn found_waiting(&mut self, now: Time, datagrams: usize) {
         self.allowance.found_waiting(now, datagrams);
+        if let Some(load) = &mut self.load {
+            load.record(now, datagrams);
+        }
     }
 
     /// Call this before sleeping. See [`Allowance::rest`].
@@ -109,6 +126,7 @@ impl<R> Dispatcher<R> {
     /// Does everything that is due.
     pub fn turn(&mut self, env: &mut impl Environment<Reply = R>) {
         let now = env.now();
+        env.mesh().set_heavy_load(self.has_heavy_load());
         env.handle_timeout(now);
         self.vitals.note_turn(now);
         self.vitals.note_foreign_headers(now, env.mesh().counters().foreign_headers);
@@ -124,7 +142,7 @@ impl<R> Dispatcher<R> {
         let mut now = env.now();
         let mut unsent_since = None;
         while let Some(job) = env.mesh().poll_job(now) {
-            if self.allowance.admits(now, &job) {
+            if !self.has_heavy_load() && self.allowance.admits(now, &job) {
                 let (done, ended) = (env.run(job), env.now());
                 self.allowance.spend(now, ended);
                 env.mesh().handle_done(ended, done);

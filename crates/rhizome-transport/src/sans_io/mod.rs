@@ -3,6 +3,7 @@
 
 mod dispatcher;
 mod environment;
+mod load;
 mod publishing;
 mod vitals;
 
