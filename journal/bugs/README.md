@@ -10,7 +10,6 @@ These are the open and partly fixed bugs, worst first. None loses a block or den
 
 | What you see | What to do |
 |---|---|
-| A hidden member or follower that has refused the loser at a height [can be ready without the winner](ready-without-the-winner.md), if half of its pins hold that loser or refuse the winner. | Ask for the winner by hash. |
 | After a producer has lost its disk, [a height that had no 201 can get a second block](p01-unconfirmed-height-signed-again.md). At most one is confirmed, and nodes say `disputed`. | Put the same bytes until you have a 201 or a 409. |
 
 ### Blocks that do not come, or come slowly
@@ -80,7 +79,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [P1, the rest. A height that was never confirmed can be signed again after a lost disk](p01-unconfirmed-height-signed-again.md) | outside review |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (30)
+## Partly fixed (29)
 
 | Bug | Found by |
 |---|---|
@@ -104,7 +103,6 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [O8. A follower gets 404 by hash for blocks that a reachable member holds](o08-follower-denies-a-block.md) | a tester of the operator's tools |
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
 | [R2, C23, P14. A node is ready, and says 404, while headers that its neighbours hold have not entered](r02-stale-position-is-ready.md) | a tester of the core |
-| [A node that refuses the loser at a height is ready without the winner](ready-without-the-winner.md) | reading the fix for [the new witnesses](heirs-hold-only-a-rival.md) |
 | [A hidden member notices late that its sentry has restarted](restarted-sentry-is-noticed-late.md) | a test of votes while nodes restart |
 | [A delay that rises under load is taken for a queue, and blocks take up to 22 s](rising-delay-cuts-the-downlink.md) | a tester of the promises, and traced by a tester of the fix of [K5](k05-wandering-delays-break-lean.md) |
 | [A node whose cores are wholly used misses blocks until the load ends](starved-node-falls-behind.md) | a developer, when a test came to fail on its own seed |
@@ -115,7 +113,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (266)
+## Fixed (267)
 
 | Bug | Found by |
 |---|---|
@@ -277,6 +275,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [R7. `cancel` does nothing if the header is not listed yet](r07-cancel-before-the-header.md) | a tester of the core |
 | [R8. A node whose neighbours keep more blocks deadlocks with its host](r08-full-node-deadlocks-with-its-host.md) | a tester of the core |
 | [A node is ready before it has stored a rival](ready-before-the-rival-is-stored.md) | review. Simulated, and with real nodes on a failing disk |
+| [A node that refuses the loser at a height is ready without the winner](ready-without-the-winner.md) | reading the fix for [the new witnesses](heirs-hold-only-a-rival.md) |
 | [A relay revived a flood that was over, at its asker's expense](relay-revives-a-flood.md) | the test below, once other work had shifted the nodes' timers |
 | [On a fast chain, a remote node that has fallen a second behind stays there](remote-node-stays-behind.md) | a developer, who tried an outage on a profile |
 | [A damaged block is not repaired on a full disk](repair-needs-room.md) | a developer. That the first fix fell short was found by a tester of the link and the store |
