@@ -282,7 +282,7 @@ We suspect a rate that was measured too low, but did not look.
 ## 24 nodes, and a model of RaptorCast
 
 **At 30 % loss Rhizome's p99 is 0.86 of the strongest rival's, where the aim was 0.5. On a clean line of 1 Gbit/s it loses two runs of three, by 44 ms and by 1 ms.
-Under the fast leader it loses two of three, by 67 and 78 ms.** Against the published crates alone it has 0.27 of the best p99 at 30 % loss, and 0.63 under the fast leader.
+Under the fast leader it loses two of three, by 67 and 78 ms.** These ratios are of the median runs. Against the published crates alone it has 0.27 of the best p99 at 30 % loss, and 0.63 under the fast leader.
 
 Until now the only rival with two hops of erasure code ran on TCP, so our lead under loss was largely a lead over TCP. RaptorCast does the same over UDP, and now fixes its redundancy at 2.5.
 Its code is under the GPL, so `baselines/src/raptorcast.rs` is a model of our own; [baselines/](../baselines/README.md) says how it differs. Two hops at 30 % loss leave
@@ -321,7 +321,7 @@ Cells are p50 / p99 / max in ms. *Busy* is the machine, and *Late* is the mean p
 |  | Gossipsub, tuned | 544 / 968 / 1,035 | 501 / 787 / 806 | 588 / 913 / 996 | 2.20 to 2.55 | 45% to 47% | 1.8 to 1.9 |
 |  | Kadcast, tuned | 436 / 1,409 / 1,580 | 552 / 1,332 / 1,518 | 397 / 696 / 776 | 1.24 | 31% to 32% | 0.9 |
 
-The tuned shards did not start from Frankfurt at 30 % loss, because their eight networks had not all connected within the warm-up.
+The tuned shards did not start from Frankfurt at 30 % loss, because their eight networks had not all connected within the warm-up. A second try with 10 s of warm-up for 7 failed alike, and we did not find out why.
 The devnet warned in the clean runs from Frankfurt and Washington that one packet in a hundred was over 6 ms late. Those are the two that Rhizome lost.
 The rivals send one block that is not timed and write nothing to disk, while Rhizome's first block counts and its clock stops after a sync.
 

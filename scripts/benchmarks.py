@@ -165,7 +165,7 @@ def table(headings, rows):
 def origin(results):
     first = results.all[0]
     missing = sum(results.get(job.section, *name) is None for job in jobs() for name in job.runs)
-    note = f" **{missing} runs failed or were not made.**" if missing else ""
+    note = f" Runs without a result: {missing}." if missing else ""
     simulated, real = (results.commits.get(section) for section in ("target", "rivals"))
     return f"The simulations are of commit `{simulated}` and the comparison of `{real}`, on the {first['map']} map.{note}"
 
