@@ -67,6 +67,8 @@ pub use rhizome_multicast::report::{
     Counters, EpochStatus, NotReady, PeerStatus, PublishError, Status,
 };
 pub use rhizome_multicast::time;
+#[doc(hidden)]
+pub use rhizome_multicast::trees::Size;
 pub use rhizome_multicast::uplink::{Outgoing, Transmit};
 pub use rhizome_overlay::{
     AddressError, ChangeKind, Edit, Genesis, Identity, KeyFileError, Member, MemberAddress,

@@ -15,7 +15,7 @@
 // Settings, rates, what the neighbours are worth, and the trees through them.
 use rhizome_congestion as congestion;
 pub use rhizome_congestion::slot;
-use rhizome_neighbours::trees;
+pub use rhizome_neighbours::trees;
 pub use rhizome_neighbours::{config, neighbourhood, neighbours, score, time};
 
 // Plain data.

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::RngExt;
+use rhizome_mesh::Size;
 use rhizome_mesh::wire::{Advert, Advertised, Frame, RankReport, STRIPES};
 use rhizome_mesh::{Outgoing, PeerId, SignedHeader, Time};
 
@@ -204,6 +205,6 @@ pub(super) fn adverts<B: LabBackend>(scene: &Scene<B>, entry: Advertised) -> Vec
             stripes: [entry; STRIPES],
         }])
     };
-    let forests = |id| [0, 8].map(|at| std::array::from_fn(|i| roster.member(id).key[at + i]));
+    let forests = |id| [Size::Large, Size::Small].map(|size| size.tag(&roster.member(id).key));
     roster.upcoming(scene.newest_height(), warm).into_iter().flat_map(forests).map(advert).collect()
 }

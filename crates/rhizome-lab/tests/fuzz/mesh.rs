@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Buf;
 use rhizome_lab::hostile::LabBackend;
+use rhizome_mesh::Size;
 use rhizome_mesh::wire::{Advert, Advertised, Bundle, Feedback, Frame, Inventory, RankReport};
 use rhizome_mesh::{Header, Height, Manifest, PeerId};
 
@@ -91,7 +92,7 @@ impl<B: LabBackend> Script<'_, B> {
             6 => self.sign_header(argument, flag),
             7 => {
                 let large = self.advert(index);
-                let producer = std::array::from_fn(|at| IDENTITIES[index % 4].key()[8 + at]);
+                let producer = Size::Small.tag(&IDENTITIES[index % 4].key());
                 let frame = Frame::Adverts(vec![Advert { producer, ..large.clone() }, large]);
                 self.send(frame.to_vec(), flag);
             }
@@ -224,7 +225,7 @@ impl<B: LabBackend> Script<'_, B> {
             (distance, hops) => Advertised::Offer { distance, hops },
         });
         Advert {
-            producer: std::array::from_fn(|at| IDENTITIES[producer % 4].key()[at]),
+            producer: Size::Large.tag(&IDENTITIES[producer % 4].key()),
             load: self.byte(),
             large_subtrees: self.byte(),
             stripe_time: u32::MAX.unbounded_shr(self.byte().into()),

@@ -9,6 +9,7 @@ use rhizome_lab::hostile::LabBackend;
 use rhizome_lab::{plan::BlockPlan, sim::Hollow};
 use rhizome_link::Class;
 use rhizome_mesh::Height;
+use rhizome_mesh::Size;
 use rhizome_mesh::wire::{
     Advert, Advertised, Feedback, Frame, Inventory, RankReport, STRIPES, frames_in,
 };
@@ -307,7 +308,7 @@ fn a_block_that_is_sent_again_is_not_pushed_unasked() {
         }
         star.run(1000);
         let advert = |forest: usize| Advert {
-            producer: std::array::from_fn(|at| IDENTITIES[1].key()[8 * forest + at]),
+            producer: [Size::Large, Size::Small][forest].tag(&IDENTITIES[1].key()),
             load: 0,
             large_subtrees: 0,
             stripe_time: 11_000,

@@ -1,14 +1,12 @@
 //! A `PUT` that returns at signing, what a delivery says of its block, and `Range`.
 
-use std::process::Command;
-
 use rhizome_node::BlockHash;
 use rustix::process::Signal;
 use serde_json::json;
 
 use crate::commands::text;
 use crate::network::{Network, block, eventually};
-use crate::python::lacks_python;
+use crate::python::{lacks_python, script};
 
 #[test]
 fn a_put_without_confirmation_is_a_202_and_the_node_confirms_the_block_by_itself() {
@@ -109,8 +107,6 @@ print(node.evidence())
     if lacks_python() {
         return;
     }
-    let (network, mut python) = (Network::ready(1), Command::new("python3"));
-    python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples"));
-    python.args(["-B", "-c", SCRIPT, &network.nodes[0].files.api.to_string()]);
-    assert_eq!(text(&mut python), "[]\n");
+    let network = Network::ready(1);
+    assert_eq!(text(&mut script(SCRIPT, &network)), "[]\n");
 }

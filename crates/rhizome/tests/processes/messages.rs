@@ -2,7 +2,6 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
-use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
@@ -10,7 +9,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
 use crate::network::{Answer, Network, Node, eventually, noise};
-use crate::python::lacks_python;
+use crate::python::{lacks_python, script};
 
 fn key(node: &Node) -> String {
     node.get("/v1/status").json()["key"].as_str().unwrap().to_owned()
@@ -79,10 +78,7 @@ assert len(calls) == 1
         return;
     }
     let network = Network::ready(2);
-    let mut python = Command::new("python3");
-    python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples"));
-    let apis = network.nodes.iter().map(|node| node.files.api.to_string());
-    let output = python.args(["-B", "-c", SCRIPT]).args(apis).output().unwrap();
+    let output = script(SCRIPT, &network).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
 

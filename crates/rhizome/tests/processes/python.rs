@@ -19,6 +19,15 @@ pub fn client_at(address: &str) -> Command {
     command
 }
 
+/// Runs a script that may import the client, with the nodes' API addresses as its arguments.
+pub fn script(source: &str, network: &Network) -> Command {
+    let mut command = Command::new("python3");
+    command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples"));
+    command.args(["-B", "-c", source]);
+    command.args(network.nodes.iter().map(|node| node.files.api.to_string()));
+    command
+}
+
 pub fn lacks_python() -> bool {
     let found = Command::new("python3").arg("--version").output();
     let lacks = !found.is_ok_and(|output| output.status.success());
