@@ -149,7 +149,7 @@ pub enum ConfigError {
         "the new members would have over two thirds of the stake, and so could never learn the epoch from the others; admit them with `stake = 0` first, and give them their stake once they are ready; a node that has missed that first roster must load it, or be restarted with this one"
     )]
     TooManyNewcomers,
-    /// The witnesses would change where the members [cannot form epochs](Roster::has_epochs).
+    /// The witnesses would change where the members [cannot form epochs](crate::Roster::has_epochs).
     #[error(
         "with hidden members and under two public ones, witnesses cannot hand over; to change the `witnesses` lists of such a roster, or to change to or from one, stop publishing, wait until every member has the last block, and run `rhizome roster refound` on the new roster"
     )]
