@@ -21,3 +21,15 @@ There is no next release, so this build plays it: it offers one more version, an
 before each rollback. That shows the mechanism, and not that a real change will use it well.
 Run twice on an 8-core machine, over loopback and with an earlier build as the old release, it delivered each of 35 blocks once
 at every node, and every cursor went on. By the nodes' own estimates the slowest live block took 81 and 205 ms.
+
+## From 0.3.0 to 0.4.0
+
+These two do not link, so the changelog has numbered steps, and `audit/release_upgrade.py` follows them with both real binaries.
+Earlier checks each took one part: a sole producer's cursors, or a cut-off. This one has a hidden producer, sentries, a follower and a cut-off together,
+under each of the three schedules, and 0.3.0's Python client follows throughout. The upgrade begins right after a 201, and three nodes of eight are killed rather than stopped.
+Then a relay and the hidden producer lose their disks. It takes about 20 s, and found no fault.
+
+One guess was wrong. We thought that 0.3.0's settings could lack `data_dir` under its unit, which passed `--data-dir`. It always required the line, so step 2 only checks its value.
+
+Also checked once, against `9de79311`: its examples, doc examples, audit embedder and simplex integration pass `cargo check` against these crates.
+Its 210 flags and variables, and every path and field of its `openapi.json`, still exist. None of its 115 scenario files is newly refused.
