@@ -80,3 +80,19 @@ Runs in turns cannot show the gain with IFMA, and no row shows one in the p99, a
 45, 42 and 50 ms to 35, 34 and 40 with IFMA, and from 99 and 101 to 77 and 75 with AVX2. One profile of the third pair was lost.
 
 To see that the tests bite, we broke the new code in nine ways. Seven failed a test. One more does now, and the last was a factor that is always one.
+
+## dalek's AVX-512 flag
+
+dalek compiles its AVX-512 backend only under a `--cfg` flag. We set that in `.cargo/config.toml`, which Cargo reads only in a clone.
+So an installed binary and every embedding program differed from the build that we measured, and the docs asked users to pass the flag.
+
+The flag predates our own curve lanes, which now check every piece and need no flag. That backend was left with signatures and link proofs.
+
+| Real, on a shared machine with IFMA | With the flag | Without |
+|---|---|---|
+| One signature check, the median of 9 alternating runs | 36 µs | 59 µs |
+| The same, best and worst | 29 and 37 µs | 44 and 78 µs |
+| That backend's samples in `perf` of `devnet --nodes 8 --blocks 6` | 15 of about 10,000 in the nodes' threads | not run |
+
+So the flag saved about 0.1 % of a node's CPU at 8 MiB. With small blocks its share must be larger, at 23 µs a signature; we did not measure that.
+We deleted it, and the warning in `config check`. Checking signatures in our own lanes would win that back, at the price of more unaudited cryptography.

@@ -8,6 +8,6 @@
 | The unit needed `/bin/kill`, from `procps`. | It reloads with `rhizome reload`, which also reports every refusal. | The same. |
 | `60-rhizome.conf` lowered a larger `rmem_max`. | A sysctl file cannot compare. `raise-buffers.sh` raises only the limits that are lower, in a file that any other overrides. | `the_script_for_socket_buffers_lowers_no_limit` |
 | A loss of power could take a new key file, whose name was not synced. | Its directory is synced, and each new one above it. | None; seen with `strace`. |
-| `cargo install --git` reads no `.cargo/config.toml`, so dalek's AVX-512 code was left out. | A manifest cannot set that flag. The guide gives the command, and `config check` warns of such a build on such a processor. | None. |
+| `cargo install --git` reads no `.cargo/config.toml`, so dalek's AVX-512 code was left out. | A manifest cannot set that flag. It [gained about 0.1 %](../kernels.md#daleks-avx-512-flag), so no build has it now. | `scripts/install-check.sh` |
 
 **Cost.** Settings under the unit must name `/var/lib/rhizome`, as the sample always did.

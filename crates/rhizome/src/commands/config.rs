@@ -134,10 +134,6 @@ fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Res
     }
     warnings.extend(config.trusted_producers());
     warnings.extend(config.signer_warning().map(String::from));
-    #[cfg(all(target_arch = "x86_64", not(curve25519_dalek_backend = "avx512")))]
-    if is_x86_feature_detected!("avx512ifma") && !cfg!(target_feature = "avx512ifma") {
-        warnings.push("this build leaves the processor's AVX-512 unused for signatures; build it in a clone of the repository, with RUSTFLAGS unset".into());
-    }
     if is_producer && config.publish_quorum == Some(0) && config.roster.len() > 1 {
         warnings.push(
             "with `publish_quorum = 0`, a lost disk could make this node sign a height twice"
