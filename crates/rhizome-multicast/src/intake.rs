@@ -291,6 +291,10 @@ impl<B: Backend> Intake<B> {
         self.verifier.set_heavy_load(is_heavy);
     }
 
+    pub(crate) fn has_heavy_load(&self) -> bool {
+        self.verifier.has_heavy_load()
+    }
+
     /// When the next batch is due.
     pub fn poll_timeout(&self, around: &Neighbourhood) -> Time {
         self.verifier.poll_timeout(around)

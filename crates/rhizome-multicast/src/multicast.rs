@@ -236,15 +236,19 @@ impl<B: Backend> Multicast<B> {
 
     /// The next piece of work for a worker thread. Those given first matter most.
     pub fn poll_task(&mut self, now: Time) -> Option<Task<B>> {
-        let task = self.out.tasks.pop_front();
-        let batch = || {
-            let batch = self.intake.poll_batch(now, &self.transfers, &self.around)?;
-            if let Task::Verify { batches, .. } = &batch {
-                self.out.counters.checks += batches.len() as u64;
-            }
-            Some(batch)
-        };
-        task.or_else(batch).or_else(|| self.intake.poll_unlisted())
+        // A sender's batches cannot run side by side, so under heavy load they bound the rate.
+        let first = if self.intake.has_heavy_load() { None } else { self.out.tasks.pop_front() };
+        (first.or_else(|| self.poll_batch(now)))
+            .or_else(|| self.out.tasks.pop_front())
+            .or_else(|| self.intake.poll_unlisted())
+    }
+
+    fn poll_batch(&mut self, now: Time) -> Option<Task<B>> {
+        let task = self.intake.poll_batch(now, &self.transfers, &self.around)?;
+        if let Task::Verify { batches, .. } = &task {
+            self.out.counters.checks += batches.len() as u64;
+        }
+        Some(task)
     }
 
     // ---- Sending ----

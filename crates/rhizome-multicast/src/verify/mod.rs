@@ -432,6 +432,10 @@ impl<B: Backend> Verifier<B> {
         self.has_heavy_load = is_heavy;
     }
 
+    pub fn has_heavy_load(&self) -> bool {
+        self.has_heavy_load
+    }
+
     fn has_room_for_job(&self) -> bool {
         self.running < if self.has_heavy_load { MAX_HEAVY_JOBS } else { MAX_BATCHES }
     }

@@ -130,6 +130,10 @@ impl<R> Dispatcher<R> {
         env.handle_timeout(now);
         self.vitals.note_turn(now);
         self.vitals.note_foreign_headers(now, env.mesh().counters().foreign_headers);
+        if self.has_heavy_load() {
+            // The workers must not idle while this thread sends.
+            self.run_jobs(env);
+        }
         self.flush(env);
         self.run_jobs(env);
         while let Some(fetched) = env.mesh().poll_fetched() {
