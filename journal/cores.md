@@ -1,5 +1,9 @@
 # Several cores when the load needs them
 
+**A relay on four cores carries twice what it did, 161 to 185 MB/s for 82 to 94. The aim of 500 is missed.** On this processor `cut-off` itself holds a chain below 350.
+
+All figures are from real processes on a shared host.
+
 ## The problem
 
 A chain of relays was to carry 500 MB/s of verified blocks, with at most four cores each. `scripts/relays.py` starts such a chain of real processes on loopback, at an MTU of 1,500, with their data in memory.
@@ -25,3 +29,43 @@ That leaves 21 ms for AES-GCM, the hash, the kernel, the disk and all logic.
 
 **One parent's checks cannot run side by side**, since the next 20 pieces may be examined only once the last 20 have passed. So 350 MB/s is the ceiling of a chain on this processor, with any number of cores.
 A node in a mesh has several parents, which share a check.
+
+## The design
+
+The load is *heavy* while datagrams come faster than about 750 Mbit/s, and only in a process that may use three cores or more. Otherwise nothing changes, so a machine of two cores gets no new wake-up.
+
+1. **A series of batches in one job.** The packet thread keeps no job, and a worker takes up to 1,280 waiting pieces. It checks them 20 of each sender at a time. After a failed batch it drops that sender's
+   later pieces unseen, and goes on with the others'. A sender is still in one job at a time, so the limit of 20 stays one limit. A relay now has as many workers as a producer.
+2. **Checks go first.** They are handed out before decodes, and before the thread sends.
+
+## What each step gained
+
+One relay on four cores, with the producer, the last node and the script on four more. Six blocks of 8 MiB were on their way at once, for 4 s. The builds ran in turns, without LTO.
+
+| | MB/s | Median ms to the last node | The relay's ms a block | Of which the packet thread |
+|---|---|---|---|---|
+| Before | 82, 94, 86 | 590, 521, 557 | 137, 128, 138 | 73, 65, 74 |
+| Step 1 | 174, 161, 185 | 265, 310, 111 | 99, 105, 101 | 34, 36, 35 |
+| Step 1, later, on a busier host | 141 | 338 | 115 | 40 |
+| Steps 1 and 2, in turns with that | 161, 145 | 120, 136 | 114, 126 | 40, 44 |
+
+Step 2 shortened the queue, and its gain in rate is within the noise. The parts of step 1 were not timed apart. Its best run carried 206 MB/s, with four blocks on their way.
+
+## What is left
+
+The relay uses 2.2 of its four cores. These bounds lie ahead, by the costs above:
+
+| Bound | MB/s |
+|---|--:|
+| The packet thread's 34 ms a block | 250 |
+| The rate that the uplink's search found in these runs, 2.4 Gbit/s | about 250 |
+| Four cores, at 100 ms a block | 335 |
+| One parent's checks | 350 |
+
+Not built:
+
+- **A thread for the socket.** The kernel has only a fifth of the packet thread's time.
+- **Mixing and sealing on workers**, which would take about a seventh off that thread. A link's packets must still leave in the order of their numbers.
+- **No restore while the sources' decodes are under way.** At this load parity overtakes about six source generations a block, and a restore takes 5 ms.
+
+Our first chain stayed at 200 Mbit/s, because its relays were followers. A follower's reports never move an uplink's limit, so the script now makes them hidden members.
