@@ -51,6 +51,9 @@ One relay on four cores, with the producer, the last node and the script on four
 
 Step 2 shortened the queue, and its gain in rate is within the noise. The parts of step 1 were not timed apart. Its best run carried 206 MB/s, with four blocks on their way.
 
+At the target load a relay's CPU is no higher. In devnets of 12 nodes side by side, as development builds, step 1 took 0.96, 0.99 and 0.96 of the CPU of a build from shortly before it.
+The p99 was 699, 671 and 629 ms, against 666, 692 and 630.
+
 ## What is left
 
 The relay uses 2.2 of its four cores. These bounds lie ahead, by the costs above:
