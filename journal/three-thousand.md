@@ -68,3 +68,8 @@ and only a tunnel shows what fewer datagrams gain. Is the p99 of 298 real nodes 
 - The ledger set off no storm: the bytes are as they were, and every promise held in all three runs.
 - The node's CPU is 0.94 of the old one's, where it was 0.89, and the p50 0.94 for 0.92. Datagrams stayed at 0.91. These are other machines, and `945eea52` did not run on them,
   so we cannot tell whether the node became dearer. [Devnets side by side](last-third.md) showed no change.
+
+## The question for 3,000 real nodes
+
+Three hundred nodes showed neither the producer's storms nor machines as full as those of the first run. Is 0.4.0 on time among 3,000, on machines of the same kinds?
+And do the promises hold there through kills, pauses and a partition? Only the full 1,000 machines can say.
