@@ -73,3 +73,6 @@ and only a tunnel shows what fewer datagrams gain. Is the p99 of 298 real nodes 
 
 Three hundred nodes showed neither the producer's storms nor machines as full as those of the first run. Is 0.4.0 on time among 3,000, on machines of the same kinds?
 And do the promises hold there through kills, pauses and a partition? Only the full 1,000 machines can say.
+
+**That run has not been made.** Only its rehearsal was: 16 nodes on six machines had a p99 of 1,173 ms over four blocks.
+Among 300 crowded simulated nodes, seeds 4701 to 4705 had 1,341, 1,379, 1,407, 1,328 and 1,443 ms at `d5b886c6`, and sent at most 2.6 blocks. The third and fifth broke `on-time`.

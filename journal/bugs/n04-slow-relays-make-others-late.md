@@ -24,3 +24,5 @@ On one of the others, at 1.63, the producer penalises its good neighbours for ta
 
 **Seed 16 is late again at `3c136249`,** with a p99 of 2,959 ms, and was not traced. It held at `2ce0388e`, so a later rule of [the ledger](../ledger.md) may be the cause, or only the shifted draws.
 `a_majority_of_slow_relays_does_not_make_the_others_late` is now expected to fail on that seed. It still guards the seeds before it, and no longer seed 17.
+
+A cause and a fix are in [a patch](../../prototypes/slow-relays-and-thirteenth-peer.patch), which has not been through the full tests.
