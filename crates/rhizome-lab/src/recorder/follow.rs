@@ -98,8 +98,8 @@ impl Follower {
             let mut last_cursor = may_write()?;
             match event {
                 Ok(Event::Delivered { cursor, seq, height, size, hash }) => {
-                    self.shared.note(Fact::Delivered { node, seq, height, size, hash });
                     lock(&self.delivered).insert(height);
+                    self.shared.note(Fact::Delivered { node, seq, height, size, hash });
                     self.plan_fetch(height);
                     *last_cursor = Some(cursor);
                 }
