@@ -5,7 +5,7 @@
 **Before 0.2.0, the simulated p99 at 3,000 nodes met the aim of 0.7 s from three cities, and missed it by 96 ms from Sydney.**
 
 These were taken by hand at the commits that they name, mostly with nodes that were told their rates.
-[docs/testing.md](../docs/testing.md#benchmarks) has the current figures.
+[docs/testing.md](../docs/testing.md#benchmarks) has the current figures. [The last section](#040-against-earlier-versions) is later, and compares this version with 0.4.0.
 
 Unless a row says otherwise: one 8 MiB block every 2 s, 300 Mbit/s up and down, MTU 1,500, and 30 % loss
 on every link in each direction. Times run from the start of the publish call until a client of the
@@ -243,3 +243,28 @@ With a machine for each node, 52 nodes took 732 ms, and 100 took 676 at `e26f2db
 ## The codec
 
 `cargo bench -p rhizome-codec`; the figures are in [the journal](homomorphic-check.md).
+
+## 0.4.0 against earlier versions
+
+Real processes, by [the manual's method](../docs/testing.md#against-earlier-versions). 0.4.0 is `29bd2b0d`, and 0.3.0 is `9de79311`.
+Each series had a fresh virtual machine of 32 AMD EPYC cores on a shared host, so compare only within a series. The builds took turns, the older first.
+All runs have 10 blocks and one seed. Each cell has its three runs in order, and none was dropped.
+
+| Series | Nodes | Version | p50, ms | p99 | max | CPU a block, ms | Received | Memory, MiB |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 40 | `b20fbf1` | 623; 628; 627 | 714; 760; 752 | 732; 783; 758 | 374; 371; 372 | 1.31; 1.31; 1.31 | 82; 84; 83 |
+| 1 | 40 | 0.4.0 | 621; 616; 617 | 691; 697; 690 | 698; 699; 696 | 266; 273; 263 | 1.31; 1.30; 1.30 | 125; 130; 128 |
+| 2 | 40 | 0.3.0 | 605; 595; 589 | 729; 695; 690 | 759; 707; 699 | 338; 318; 319 | 1.29; 1.29; 1.29 | 101; 100; 101 |
+| 2 | 40 | 0.4.0 | 612; 615; 608 | 719; 674; 718 | 758; 683; 755 | 264; 260; 265 | 1.28; 1.31; 1.28 | 126; 128; 132 |
+| 2 | 16, single datagrams | 0.3.0 | 583; 591; 576 | 686; 708; 697 | 687; 709; 701 | 304; 292; 277 | 1.30; 1.30; 1.27 | 101; 101; 101 |
+| 2 | 16, single datagrams | 0.4.0 | 605; 592; 590 | 726; 706; 750 | 738; 723; 760 | 235; 236; 234 | 1.32; 1.28; 1.26 | 117; 117; 113 |
+
+In all 18 runs `right-bytes` held, no promise or limit broke, and the devnet gave no warning.
+
+- **CPU fell** by 28 % from `b20fbf1`, and by 17 % from 0.3.0, or 20 % with single datagrams. No ranges overlap.
+- **The p99 is 8 % below that of `b20fbf1`**, whose nodes were told their rates while the new ones were not. Its own runs differ by 6 %, so the gain is not far above the noise.
+- **0.4.0 is no quicker than 0.3.0, and may be slower.** Its p99 was 3 and 4 % higher, with ranges that overlap. Among 40 nodes its p50 was higher in every run, by 17 ms between the medians.
+- **Memory rose** by 54 % from `b20fbf1`, and by 28 % from 0.3.0, or 15 % among 16 nodes. These runs do not show why.
+
+An earlier trial of the command had 40 nodes and 3 blocks. The p99 was 693, 718 and 731 ms at `b20fbf1`, and 700, 704 and 689 at `6b70efe5`.
+CPU was 383, 377 and 387 ms against 270, 250 and 273.
