@@ -142,3 +142,20 @@ Without an aim, `votes` counts missing votes and does not break on them, though 
 | `no_hostile_neighbour_is_a_thirteenth_peer` | This one too. A scripted neighbour replaces 64 seeds of polluters. | As strict | It needs no luck. It asks the opposite of `a_new_neighbour_is_no_thirteenth_*`, so it records a conflict of two promises. |
 | `a_large_block_that_is_put_again_*` | This one too. It plays 16 more seeds. | As strict | Its old seed comes first. It takes any breach of `on-time` for its bug. |
 | `so_does_a_follower_that_never_hears_*`, `roots_that_claim_*` | No longer expected to fail, and one more seed. | Stricter | A follower whose only pin holds the loser [can still be ready without the winner](bugs/ready-without-the-winner.md), and has an expected failure. |
+
+## Tallies, large blocks and the split of the crates
+
+A model that wrote none of these changes read every change to the test files from `d5b886c6` to `b9e5ef5b`, and `28a70df2`. It did not read the unit tests inside source files that moved.
+
+| Test | Change | Verdict | Reason |
+|---|---|---|---|
+| `opens_whole`, in the node's `formats.rs` | It waits 20 ms for a further entry, and no longer counts the log's. | As strict | The stream gives an entry that is there at its first poll, so the time does not matter. |
+| `a_header_cannot_ask_for_parity_*` | The largest block may have 1,024 parity generations, for 64. | By design | The old limit is asserted up to 9 MiB, and so is the limit of a third. |
+| `a_follower_gets_the_winner_although_its_only_pin_holds_*` | No longer expected to fail. Liars may also rewrite tallies. | Stricter | Its body is the same. |
+| `layers.rs` | It follows re-exports, and no longer bans imports by the crate's root. | As strict on cycles | The ban served to find those. The new test of files excuses eight crates. |
+| `nor_does_a_framer` | Deleted. The framer is back among the attackers that must break nothing. | Stricter on one seed, and **weaker** on the others | Up to 15 more seeds are no longer played. No fix is known to have ended its thirteenth peer. |
+| `no_scenario_file_breaks_a_promise` | `partitions-and-pauses.toml` began to fail, and is now expected to. | **A regression**, and stated; **not as strict** | It is a fault test, it was not wrong, and the node was not fixed. Its seed and load stand, and other rules still fail it. Any breach of `neighbours` passes, however large. |
+| The store's tests, `table/tests.rs`, the fuzzers' tags, the Python launcher, links in comments | | Mechanical | `max_bytes(0)` is the old 160 MiB. |
+
+The same reader tried to break the tallies, and found that [a hostile follower can keep another unready](bugs/greedy-follower-delays-tallies.md).
+By reading alone it found no fault in the header's parity byte, or in jobs of many batches. The mesh's fuzz scripts do not name the two new frames.

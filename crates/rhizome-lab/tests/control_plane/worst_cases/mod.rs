@@ -1,6 +1,7 @@
 //! Cuts, lies and races that aim at the weakest point of a quorum's rule.
 
 mod cancelled_losers;
+mod canvasses;
 mod fetched_rivals;
 mod guard;
 mod handover;
