@@ -5,6 +5,40 @@
 **A second checker, with a network and a client of its own, found false gaps, a collapse when short of CPU and other faults that the lab had passed.** This
 entry lists what each audit found, and every rule or test that was changed afterwards. The newest comes first.
 
+## The audit of 0.4.0
+
+It played `29bd2b0d`, and added `extremes.py` and promises 176 to 190. No story or check was changed, and none was run twice on this commit.
+
+| What it found | What is known |
+|---|---|
+| `storm`, with seed 786791888, gave 96 gaps for heights that the sole producer had skipped. Every node reported the skips from 1697 to 1719. | The producer restarted ten times, up to four nodes were away at once, and the host took 48 % of the CPU time. The manual allows such gaps while the producer is out of touch, or half of the witnesses lack the proof. We did not trace whether either was so. |
+| `faults` had a p99 of 2.0 s. | No other programme ran beside it. The cores were 56 % idle, but the host took 25 % of their time. The late blocks that it listed lie between heights 72 and 83. Whether the host caused that is not shown. |
+| In `faults` a node exchanged pieces with 13 peers, and a downlink dropped 10.1 %. | Not traced. |
+| `returns` and `islands` failed *caught_up*. | Nodes that were cut off said "ready" for up to 4.8 s. The check allows 2 s and the manual 5 s. |
+
+A build from before [the tallies](tallies.md) gave 454 false "ready" answers in `tallies`, and this one gave none.
+
+`heavy` is weaker evidence. No metric says whether a node's load counts as heavy, which takes 62,500 datagrams a second, in bursts too. Over whole seconds the median node got 23,000, and the most was 78,000.
+Eight of the 121 bans came in seconds above that threshold. The count of bad pieces is the node's own, but the polluters checked 226,027 pieces and found none invalid from an honest node.
+
+## The audit of a chain's host
+
+These were the results of 8 January 2027, for 175 promises.
+
+**Of the 70 promises that were judged on the builds below, 64 held and 6 broke.** No run gave wrong bytes, two 201s for a height, a false 404 or a false "ready".
+None lost a confirmed block, repeated a vote or got two blocks for a height from a signer.
+**No run had enough CPU to show that blocks are on time. On the last build, the runs under load stalled before their first fault, so these verdicts rest on `2ce0388e`.**
+Another 85 verdicts are carried over from earlier builds: 70 held and 15 broke. 20 promises were not checked.
+"Held" is of these runs only. [The known issues](bugs/README.md#known-issues) have cases that were not played.
+
+All ran on shared cores of **one overloaded machine**, with every node its own process. No change after `eef4d2f0` was played.
+
+| Build | What ran |
+|---|---|
+| `eef4d2f0`, dev | `stakes.py` held. All six programmes of `offices.py` and `chains.py` ran at once, and missed their 60 s before their first fault, with 15 blocks confirmed in all. Packet threads ran for 1 % of the time, and waited for a core for 87 to 94 %. |
+| `2ce0388e`, release | `chains.py`, `offices.py`, `stakes.py`, `amnesia`, `zeroes`, `receipts`, `chores`, `terms`, `trusting`, `turnsuntold`, and `storm` without its last four checks. Four of the first two's seven runs missed their 60 s to resume, while packet threads waited for a core for about half of the time or more. |
+| `5fd89292`, dev | `chains.py`, `offices.py` and `stakes.py`. All three programmes of `offices.py` missed their 60 s in the same way. With waits of 37 %, `rivals` kept every promise. |
+
 ## The audit of the epochs
 
 It added `offices.py` and `stakes.py`. No build with epochs gave two 201s, a false 404 or a false "ready". It found these:
