@@ -72,3 +72,5 @@ Not built:
 - **No restore while the sources' decodes are under way.** At this load parity overtakes about six source generations a block, and a restore takes 5 ms.
 
 Our first chain stayed at 200 Mbit/s, because its relays were followers. A follower's reports never move an uplink's limit, so the script now makes them hidden members.
+
+The only run with two real relays carried 67 MB/s. Each had three cores, both ends shared two, and the producer found only 1.3 Gbit/s.
