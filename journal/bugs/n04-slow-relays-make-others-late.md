@@ -22,7 +22,7 @@ Give the producer neighbours on good lines. `good_nodes_among_a_majority_of_slow
 Since [shares](../shares.md), a relay with under 67 Mbit/s of downlink offers a quarter of its rate, and is dealt fewer stripes. Simulated, `lean` then holds on 8 seeds of 10, at 1.32 to 1.39.
 On one of the others, at 1.63, the producer penalises its good neighbours for taking too much, and releases all parity. So the test of `lean` is still expected to fail.
 
-**Seed 16 is late again at `3c136249`,** with a p99 of 2,959 ms, and was not traced. It held at `2ce0388e`, so a later rule of [the ledger](../ledger.md) may be the cause, or only the shifted draws.
-`a_majority_of_slow_relays_does_not_make_the_others_late` is now expected to fail on that seed. It still guards the seeds before it, and no longer seed 17.
-
-A cause and a fix are in [a patch](../../prototypes/slow-relays-and-thirteenth-peer.patch), which has not been through the full tests.
+**Seed 16 was late again at `3c136249`,** with a p99 of 2,959 ms. The good nodes had block 2 after 1,183 to 1,213 ms, since the producer had just cut its rate from 200 to 84 Mbit/s.
+The producer held the *arrival* of their feedback against its deadline of 1,250 ms, and two of the three were far from it. So the block stayed in the window for 3.7 s.
+Each later turn made up only 0.2 s of that wait, and the host's pause after a refused call lost it again.
+The producer now subtracts half a round trip, up to 250 ms. Simulated, the seed's p99 is 1,294 ms. A block that really takes over 1,250 ms at all good nodes but one still makes those after it late.

@@ -62,10 +62,8 @@ fn a_producer_holds_a_share_of_a_slower_line_beside_bbr_too() {
     assert!(report.latency_ms.overall.is_some_and(|times| times.max < 2500.0), "{report}");
 }
 
-/// A late block on an earlier seed still fails this.
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "seed 16 broke on-time")]
 fn a_majority_of_slow_relays_does_not_make_the_others_late() {
     assert_kept("on-time", &["slow-majority"]);
 }

@@ -14,7 +14,7 @@ use super::view::{DEADLINE, View};
 use crate::backend::Backend;
 use crate::neighbours::SILENT_AFTER;
 use crate::slot::{PerSlot, Slot};
-use crate::time::in_ms;
+use crate::time::{ON_TIME, in_ms};
 use crate::trees::USUAL_TREE_DELAY_MS;
 
 /// The longest that slow neighbours hold up the next block of others that are on time. It is a little under
@@ -84,7 +84,10 @@ impl Spread {
         // A neighbour may have had part of a block that is sent again, and did not take that just now.
         let gained = if old.heard_at == Time::ZERO { 0 } else { complete - old.complete };
         let taken = old.taken(view) + gained as f32;
-        let is_in_time = view.block.born().is_some_and(|born| view.now - born < DEADLINE);
+        // The feedback shows where the neighbour stood when it was sent.
+        let rtt = view.neighbours.get(slot).map(|neighbour| neighbour.link.rtt);
+        let sent_at = view.now - (rtt.unwrap_or_default() / 2).min(ON_TIME - DEADLINE);
+        let is_in_time = view.block.born().is_some_and(|born| sent_at < born + DEADLINE);
         let has_nearly_all = (view.block.sources() - complete) * LAST_PART <= view.block.sources();
         let is_on_time = old.is_on_time || (is_in_time && has_nearly_all);
         self.0[slot] = Progress { complete, heard_at: view.now, taken, is_on_time };
