@@ -13,8 +13,6 @@ use crate::{assert_none_breaks, play, scenario};
 const MOST_NODES: usize = 40;
 /// Our own aim. The promise allows a minute.
 const CATCH_UP_MS: f64 = 40_000.0;
-/// It has a test of its own, which is expected to fail.
-const PARTITIONS: &str = "partitions-and-pauses.toml";
 
 fn directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
@@ -49,21 +47,10 @@ fn no_scenario_file_breaks_a_promise() {
     let mut files: Vec<PathBuf> =
         directory().read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
     files.retain(|path| path.extension().is_some_and(|extension| extension == "toml"));
-    files.retain(|path| !path.ends_with(PARTITIONS));
     files.sort();
     assert!(!files.is_empty());
 
     assert_none_breaks(files, |file| breaches(file));
-}
-
-/// See `journal/bugs/k09-more-than-twelve-peers.md`. Any other breach still fails this.
-#[test]
-#[ignore = "takes minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "only the limit on peers is broken")]
-fn nor_do_partitions_and_pauses() {
-    let breaches = breaches(&directory().join(PARTITIONS));
-    assert!(breaches.iter().all(|breach| breach.starts_with("neighbours:")), "{breaches:#?}");
-    assert!(breaches.is_empty(), "only the limit on peers is broken: {breaches:#?}");
 }
 
 /// What `rhizome devnet` plays on up to four cores. The producer's one honest neighbour has nobody to pass blocks to.

@@ -72,9 +72,19 @@ impl<B: Backend> Transfer<B> {
 
     /// Asks a neighbour that offers the block for its ranks, if it is not yet a peer and may become one.
     pub fn invite(&mut self, now: Time, slot: Slot, around: &Neighbourhood) {
-        if !self.peers().contains(slot) && self.admit(now, slot, self.is_recovering(now), around) {
+        if !self.peers().contains(slot)
+            && self.admit(now, slot, self.is_recovering(now) && !self.awaits_offer(now), around)
+        {
             self.download.feedback().hurry(now, slot, Repeats::Once);
         }
+    }
+
+    /// Whether a peer has offered a block that this node has tried before, and may still be pulling it for this node.
+    /// After a partition a whole side lacks the block, and one more neighbour on that side would be no faster.
+    fn awaits_offer(&self, now: Time) -> bool {
+        self.is_resumed
+            && self.assembly.stalled_for(now) <= STANDSTILL * 5
+            && self.peers().iter().any(|slot| self.is_offered_by(slot))
     }
 
     /// Makes a neighbour a peer, if the set of peers has room. Returns whether it is one now.
