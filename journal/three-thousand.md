@@ -74,5 +74,10 @@ and only a tunnel shows what fewer datagrams gain. Is the p99 of 298 real nodes 
 Three hundred nodes showed neither the producer's storms nor machines as full as those of the first run. Is 0.4.0 on time among 3,000, on machines of the same kinds?
 And do the promises hold there through kills, pauses and a partition? Only the full 1,000 machines can say.
 
-**That run has not been made.** Only its rehearsal was: 16 nodes on six machines had a p99 of 1,173 ms over four blocks.
+**That run has not been made: no more than 500 machines were to be had.** In two rehearsals, 16 nodes on six machines had a p99 of 1,173 and 1,181 ms over four blocks.
 Among 300 crowded simulated nodes, seeds 4701 to 4705 had 1,341, 1,379, 1,407, 1,328 and 1,443 ms at `d5b886c6`, and sent at most 2.6 blocks. The third and fifth broke `on-time`.
+
+## The question for 1,500 real nodes
+
+Half the machines can still say what 100 could not. Do 0.3.0's storms at the producer show among 1,500 nodes, and are they gone in 0.4.0? Is 0.4.0 on time there,
+and how fast does its p99 grow with the mesh? Do the promises hold through kills, pauses and a partition? The machines are of the same kinds and shares, and both builds run in turns.

@@ -28,4 +28,3 @@ Letting it take the place of a peer that has left would not lower the count, whi
 Draw 400397 and the polluter's run both still broke. In the first the asker had been refused for the 4 s of the block's life, and so was stuck anyway.
 In the second it had one neighbour left, which had served twelve. That neighbour saw just what an honest node would send after losing all its others, so it had to serve it.
 
-A cause and a fix are in [a patch](../../prototypes/slow-relays-and-thirteenth-peer.patch), which has not been through the full tests.
