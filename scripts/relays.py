@@ -185,28 +185,41 @@ def deal_cores(relays: int, each: int) -> list[list[int]]:
     return [first, *(cores[relay * each :][:each] for relay in range(relays)), last]
 
 
-def publish(producer: Node, height: int, block: memoryview) -> str:
-    """Returns the block's hash."""
-    began = time.monotonic()
-    while True:
-        # A producer that is behind may hang up before it has read the block.
-        with suppress(ConnectionError):
-            status, answer = producer.call("PUT", f"/v1/blocks/{height}", block)
-            if status != 503:
-                break
-        if time.monotonic() > began + PATIENCE_S:
-            sys.exit(f"height {height} was not taken")
-        time.sleep(0.01)
-    if status not in (200, 201):
-        sys.exit(f"height {height} was refused: {answer!r}")
-    return str(json.loads(answer)["hash"])
+class Publisher:
+    """Uploads blocks in the order of their heights, each without waiting for the answer to the last."""
+
+    def __init__(self, producer: Node, size: int) -> None:
+        self.port, self.size = producer.port, size
+        self.noise = memoryview(os.urandom(size + 1_000_000))
+        self.heights, self.in_order = itertools.count(1), threading.Lock()
+
+    def publish(self) -> tuple[int, memoryview, str, float]:
+        """Returns the height, the bytes and the hash of a block that was taken, and when its upload began."""
+        deadline, answer = time.monotonic() + PATIENCE_S, b""
+        while time.monotonic() < deadline:
+            connection = HTTPConnection("127.0.0.1", self.port, timeout=PATIENCE_S)
+            # A producer that is behind may hang up before it has read the block.
+            with closing(connection), suppress(ConnectionError):
+                with self.in_order:
+                    # Each block begins a byte further on, so no piece of one is a piece of another.
+                    height, began = next(self.heights), time.monotonic()
+                    block = self.noise[height : height + self.size]
+                    connection.request("PUT", f"/v1/blocks/{height}", block)
+                response = connection.getresponse()
+                answer = response.read()
+                if response.status == 201:
+                    return height, block, str(json.loads(answer)["hash"]), began
+            print(f"height {height} was not taken: {answer!r}", file=sys.stderr)
+            time.sleep(0.05)
+        sys.exit("the producer takes no block")
 
 
 def check(nodes: list[Node], height: int, block: memoryview, signed: str) -> float:
     """Checks a block's deliveries, and returns when the last was seen."""
     for node in nodes:
         if node.await_hash(height) != signed:
-            sys.exit(f"{node.home.name} did not deliver the block of height {height}")
+            log = (node.home / "log").read_text()
+            sys.exit(f"{node.home.name} did not deliver height {height}:\n{log}")
     ended = time.monotonic()
     read = nodes[-1].call("GET", f"/v1/blocks/{height}")[1]
     if len(read) != len(block) or not read.startswith(block):
@@ -215,22 +228,15 @@ def check(nodes: list[Node], height: int, block: memoryview, signed: str) -> flo
 
 
 def measure(options: argparse.Namespace, nodes: list[Node]) -> None:
-    # Each block begins a byte further on, so no piece of one is a piece of another.
-    noise, heights = (
-        memoryview(os.urandom(options.block_size + 1_000_000)),
-        itertools.count(1),
-    )
+    publisher = Publisher(nodes[0], options.block_size)
     time.sleep(SEARCH_S)
-    start, in_order = time.monotonic() + WARMUP_S, threading.Lock()
+    start = time.monotonic() + WARMUP_S
     end = start + options.seconds
 
     def client() -> list[float]:
         latencies = []
         while time.monotonic() < end:
-            with in_order:
-                height, began = next(heights), time.monotonic()
-                block = noise[height : height + options.block_size]
-                signed = publish(nodes[0], height, block)
+            height, block, signed, began = publisher.publish()
             ended = check(nodes[1:], height, block, signed)
             if start <= ended < end:
                 latencies.append(1000 * (ended - began))

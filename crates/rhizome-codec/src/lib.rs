@@ -84,7 +84,10 @@ pub use field::ELEMENT_BYTES;
 pub use geometry::{GENERATION_PIECES, Geometry, MAX_BLOCK_LEN, MAX_PARITY, MAX_WIDTH};
 pub use kernel::Kernel;
 pub use packing::{edit_payload, payload_len};
-pub use parity::{Share, make_parity, prepare_parity, restore};
+pub use parity::{
+    Part, Share, join_parts, join_restored, make_parity, parity_part, prepare_parity, restore,
+    restore_part,
+};
 pub use piece::Piece;
 pub use rank::Rank;
 pub use recode::Recoder;

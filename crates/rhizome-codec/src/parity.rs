@@ -30,17 +30,53 @@ pub struct Share<B = Vec<u8>> {
     pub note: B,
 }
 
+/// One of several equal parts of some work. For parity it is the same range of bytes in every generation.
+#[derive(Clone, Copy, Debug)]
+pub struct Part {
+    /// Which one it is, from 0.
+    pub index: usize,
+    /// How many there are.
+    pub count: usize,
+}
+
+impl Part {
+    const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// Its share of so many units.
+    pub fn of(self, units: usize) -> Range<usize> {
+        units * self.index / self.count..units * (self.index + 1) / self.count
+    }
+}
+
 /// The bytes of each parity generation, given all the source generations.
 pub fn make_parity(
     geometry: Geometry,
     sources: &[Share<impl AsRef<[u8]>>],
 ) -> Result<Vec<Vec<u8>>, ParityError> {
+    parity_part(geometry, sources, Part::WHOLE)
+}
+
+/// One part of [`make_parity`], for [`join_parts`].
+pub fn parity_part(
+    geometry: Geometry,
+    sources: &[Share<impl AsRef<[u8]>>],
+    part: Part,
+) -> Result<Vec<Vec<u8>>, ParityError> {
     let sources: Vec<_> = sources.iter().map(Some).collect();
-    let mut parity: Vec<_> = (0..geometry.parity_count()).map(|_| room(geometry)).collect();
-    encode(geometry, &sources, |_, parts| {
+    let mut parity: Vec<_> = (0..geometry.parity_count()).map(|_| room(geometry, part)).collect();
+    encode(geometry, &sources, part, |_, parts| {
         parity.iter_mut().zip(parts).for_each(|(shard, part)| shard.extend_from_slice(part));
     })?;
     Ok(parity)
+}
+
+/// Puts each generation's bytes together from all the parts, in order.
+pub fn join_parts(parts: Vec<Vec<Vec<u8>>>) -> Vec<Vec<u8>> {
+    let joined = parts.into_iter().reduce(|mut joined, part| {
+        joined.iter_mut().zip(part).for_each(|(bytes, more)| bytes.extend(more));
+        joined
+    });
+    joined.unwrap_or_default()
 }
 
 /// Works out the source generations that are missing from `held`, which has a place for every
@@ -51,6 +87,26 @@ pub fn restore(
     geometry: Geometry,
     held: &[Option<Share<impl AsRef<[u8]>>>],
 ) -> Result<Vec<(usize, Share)>, ParityError> {
+    join_restored(geometry, held, vec![restore_part(geometry, held, Part::WHOLE)?])
+}
+
+/// What [`restore`] gives, from all its parts in order.
+pub fn join_restored(
+    geometry: Geometry,
+    held: &[Option<Share<impl AsRef<[u8]>>>],
+    parts: Vec<Vec<Vec<u8>>>,
+) -> Result<Vec<(usize, Share)>, ParityError> {
+    let missing = (0..held.len()).filter(|&generation| held[generation].is_none());
+    let split = |(generation, bytes)| Ok((generation, split(geometry, generation, bytes)?));
+    missing.zip(join_parts(parts)).map(split).collect()
+}
+
+/// One part of [`restore`], for [`join_restored`].
+pub fn restore_part(
+    geometry: Geometry,
+    held: &[Option<Share<impl AsRef<[u8]>>>],
+    part: Part,
+) -> Result<Vec<Vec<u8>>, ParityError> {
     if held.len() != geometry.generations() {
         return Err(ParityError::Shape);
     }
@@ -73,13 +129,12 @@ pub fn restore(
     // the residue is a combination of the missing ones alone.
     let mut solver =
         Solver::new(geometry, &missing, &Vec::from_iter(parity.iter().map(|shard| shard.0)));
-    let mut restored: Vec<_> = missing.iter().map(|_| room(geometry)).collect();
-    encode(geometry, &sources, |slice, known| {
+    let mut restored: Vec<_> = missing.iter().map(|_| room(geometry, part)).collect();
+    encode(geometry, &sources, part, |slice, known| {
         let terms = parity.iter().map(|&(index, shard)| [&shard[slice.clone()], known[index]]);
         solver.solve(slice.len(), terms, &mut restored);
     })?;
-    let split = |(generation, bytes)| Ok((generation, split(geometry, generation, bytes)?));
-    missing.into_iter().zip(restored).map(split).collect()
+    Ok(restored)
 }
 
 /// Builds the code's tables, which would otherwise delay the first block.
@@ -114,11 +169,12 @@ impl Engine for Fastest {
     }
 }
 
-/// Codes the sources, with zeros for any that are missing, and shows `take` each slice of the
-/// parity generations.
+/// Codes the sources, with zeros for any that are missing, and shows `take` each slice of one
+/// part of the parity generations.
 fn encode(
     geometry: Geometry,
     sources: &[Option<&Share<impl AsRef<[u8]>>>],
+    part: Part,
     mut take: impl FnMut(Range<usize>, &[&[u8]]),
 ) -> Result<(), ParityError> {
     let mut encoder = DefaultRateEncoder::new(
@@ -129,8 +185,9 @@ fn encode(
         None,
     )?;
     let mut scratch = Vec::new();
-    for start in (0..geometry.parity_len()).step_by(SLICE_BYTES) {
-        let slice = start..geometry.parity_len().min(start + SLICE_BYTES);
+    let bytes = bytes_of(geometry, part);
+    for start in bytes.clone().step_by(SLICE_BYTES) {
+        let slice = start..bytes.end.min(start + SLICE_BYTES);
         encoder.reset(geometry.sources(), geometry.parity_count(), slice.len())?;
         for source in sources {
             encoder.add_original_shard(match source {
@@ -219,8 +276,14 @@ impl Solver {
     }
 }
 
-fn room(geometry: Geometry) -> Vec<u8> {
-    Vec::with_capacity(geometry.parity_len())
+fn bytes_of(geometry: Geometry, part: Part) -> Range<usize> {
+    let runs = part.of(geometry.parity_len() / RUN_BYTES);
+    runs.start * RUN_BYTES..runs.end * RUN_BYTES
+}
+
+/// The first part has room for the others.
+fn room(geometry: Geometry, part: Part) -> Vec<u8> {
+    Vec::with_capacity(bytes_of(geometry, if part.index == 0 { Part::WHOLE } else { part }).len())
 }
 
 fn present<T>(places: &[Option<T>]) -> impl Iterator<Item = (usize, &T)> {

@@ -34,7 +34,8 @@ const RUNS: usize = 200;
 const MAX_TRAINS: u8 = 10;
 /// So many bytes of blocks, sent or received, earn a train, which then adds under 1 % to them.
 const EARNED_BY: usize = 512 << 20;
-/// No train is faster than this many bit/s, at which a block of 8 MiB leaves in about 30 ms.
+/// No train is faster than this many bit/s, which is about what a relay's packet thread carries. Padding costs its
+/// receiver far less than pieces do, so only blocks may raise the rate further. See `journal/large-blocks.md`.
 const FASTEST: f64 = 2.4e9;
 
 /// What a train is for.

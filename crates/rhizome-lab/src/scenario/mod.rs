@@ -49,6 +49,10 @@ pub struct Scenario {
     /// Whether nodes get their datagrams one by one, as from a tunnel or a card without receive
     /// offload. That costs more CPU than runs do.
     pub single_datagrams: bool,
+    /// Whether simulated nodes spread their work, as real ones do on four cores. At 10 Gbit/s that takes a third off a
+    /// large block's time. It is off because the promises must hold on two cores. Turn it on to model machines on lines
+    /// above 1 Gbit/s. See `journal/large-blocks.md`.
+    pub spare_cores: bool,
     /// Each node's rate cap, up and down.
     pub mbit: u32,
     /// The length of the queue at each rate cap.
@@ -126,6 +130,7 @@ impl Default for Scenario {
             p99_ms: None,
             mtu: 1500,
             single_datagrams: false,
+            spare_cores: false,
             mbit: 300,
             queue_ms: 25.0,
             policer_kb: None,

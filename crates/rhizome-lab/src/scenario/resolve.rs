@@ -44,6 +44,7 @@ impl Scenario {
             p99_ms: self.p99_ms.map(|ms| within("p99_ms", ms, 1.0..=6000.0)).transpose()?,
             mtu: within("mtu", self.mtu, 1280..=9000)?,
             single_datagrams: self.single_datagrams,
+            spare_cores: self.spare_cores,
             retain_blocks: within("retain_blocks", self.retain_blocks, 1..=100_000)?,
             nodes: placement.nodes,
             producers: self.producers,

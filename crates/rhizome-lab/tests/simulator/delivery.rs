@@ -47,6 +47,17 @@ fn links_that_are_faster_than_the_checks_do_not_make_pieces_travel_twice() {
 }
 
 #[test]
+fn workers_that_share_the_passes_over_a_large_block_deliver_its_bytes() {
+    let scenario = scenario(
+        "nodes = 8\nblocks = 1\nblock_sizes = [12000001]\nmbit = 10000\nspare_cores = true\nlinks.loss = 0.05",
+    );
+    let run = play(&scenario, Arithmetic::Full, 1);
+    assert_held(&scenario, &run, &["right-bytes", "arrives"]);
+    assert!(run.counters["restored_generations"] > 0);
+    assert_eq!(run.counters["producer_faults"], 0);
+}
+
+#[test]
 fn the_reported_datagrams_are_near_the_least_that_a_relay_needs() {
     let scenario = scenario("nodes = 16\nblocks = 4\nlinks.loss = 0.3");
     let run = play(&scenario, Arithmetic::Hollow, 1);

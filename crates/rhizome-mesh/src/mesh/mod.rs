@@ -176,6 +176,7 @@ impl<B: Backend> Mesh<B> {
                 intake.handle_restored(now, block, found, transfers, around, out)
             }
             Outcome::Hashed { block, matches } => self.hashed(now, block, matches),
+            Outcome::Unfinished => {}
         }
         self.settle(now);
     }

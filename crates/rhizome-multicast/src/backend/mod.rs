@@ -4,9 +4,12 @@
 //! payload bytes, the curve or a signature goes through [`Backend`], so that a simulator can run
 //! thousands of nodes without them. A node only ever uses [`Ristretto`].
 
+mod hash;
+mod parts;
 mod ristretto;
 
 use bytes::Bytes;
+pub use parts::{PARTS, Parts};
 use rand::{CryptoRng, Rng};
 use rhizome_codec::{Coefficients, Combination, Geometry};
 pub use rhizome_overlay::Signatures;
@@ -141,6 +144,24 @@ pub trait Backend: Signatures + Sized + 'static {
     fn restore(header: &SignedHeader, held: &[Option<Share>]) -> Option<Vec<(usize, Share)>>;
     /// Pieces of a chunk that all verify only if every combination of it would.
     fn systematic(chunk: &Bytes, shape: Shape) -> Vec<Self::Piece>;
+
+    /// [`Backend::matches`], for several threads.
+    fn matches_in_parts(chunks: Vec<Bytes>, hash: BlockHash) -> Parts<bool> {
+        Parts::at_last((chunks, hash), |(chunks, hash)| Self::matches(&chunks, &hash))
+    }
+    /// [`Backend::make_parity`], for several threads.
+    fn make_parity_in_parts(geometry: Geometry, sources: Vec<Share>) -> Parts<Vec<Bytes>> {
+        Parts::at_last((geometry, sources), |(geometry, sources)| {
+            Self::make_parity(geometry, &sources)
+        })
+    }
+    /// [`Backend::restore`], for several threads.
+    fn restore_in_parts(
+        header: SignedHeader,
+        held: Vec<Option<Share>>,
+    ) -> Parts<Option<Vec<(usize, Share)>>> {
+        Parts::at_last((header, held), |(header, held)| Self::restore(&header, &held))
+    }
 
     /// How many bytes shorter than a real piece this backend's are.
     fn omitted_from_piece(_shape: Shape) -> usize {

@@ -11,7 +11,7 @@ use rhizome_overlay::PublicKey;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::BlockHash;
 
-use super::{Backend, Claim, Shape, Share, Signatures, Undecodable, Verdict};
+use super::{Backend, Claim, Parts, Shape, Share, Signatures, Undecodable, Verdict, hash};
 
 /// The backend that nodes run.
 #[derive(Clone, Copy, Debug)]
@@ -19,6 +19,11 @@ pub struct Ristretto;
 
 fn source(chunk: &Bytes, shape: Shape) -> Source {
     Source::from_bytes(chunk, shape.pieces, shape.width)
+}
+
+fn shared(restored: Vec<(usize, codec::Share)>) -> Vec<(usize, Share)> {
+    let share = |share: codec::Share| Share { chunk: share.chunk.into(), note: share.note.into() };
+    restored.into_iter().map(|(generation, restored)| (generation, share(restored))).collect()
 }
 
 impl Signatures for Ristretto {
@@ -50,21 +55,15 @@ impl Backend for Ristretto {
     }
 
     fn matches(chunks: &[Bytes], hash: &BlockHash) -> bool {
-        // BLAKE3 fills its vectors only with whole subtrees, which a generation's odd length cuts up.
-        const SUBTREE: usize = 64 << 10;
-        let (mut hasher, mut subtree) = (blake3::Hasher::new(), Vec::with_capacity(SUBTREE));
-        for mut rest in chunks.iter().map(|chunk| &**chunk) {
-            while !rest.is_empty() {
-                let part;
-                (part, rest) = rest.split_at(rest.len().min(SUBTREE - subtree.len()));
-                subtree.extend_from_slice(part);
-                if subtree.len() == SUBTREE {
-                    hasher.update(&subtree);
-                    subtree.clear();
-                }
-            }
-        }
-        hasher.update(&subtree).finalize() == hash.0
+        hash::whole(chunks) == hash.0
+    }
+
+    fn matches_in_parts(chunks: Vec<Bytes>, hash: BlockHash) -> Parts<bool> {
+        Parts::new(
+            (chunks, hash),
+            |(chunks, _), part| hash::branches(chunks, part),
+            |(chunks, hash), parts| hash::join(&chunks, &parts.concat()) == hash.0,
+        )
     }
 
     fn chunk(block: &Bytes, geometry: Geometry, generation: usize) -> Bytes {
@@ -157,10 +156,31 @@ impl Backend for Ristretto {
     }
 
     fn restore(header: &SignedHeader, held: &[Option<Share>]) -> Option<Vec<(usize, Share)>> {
-        let restored = codec::restore(header.fields().geometry, held).ok()?.into_iter();
-        let share =
-            |share: codec::Share| Share { chunk: share.chunk.into(), note: share.note.into() };
-        Some(restored.map(|(generation, restored)| (generation, share(restored))).collect())
+        codec::restore(header.fields().geometry, held).ok().map(shared)
+    }
+
+    fn make_parity_in_parts(geometry: Geometry, sources: Vec<Share>) -> Parts<Vec<Bytes>> {
+        Parts::new(
+            (geometry, sources),
+            |(geometry, sources), part| codec::parity_part(*geometry, sources, part).ok(),
+            |_, parts| {
+                let parts = Option::from_iter(parts).unwrap_or_default();
+                codec::join_parts(parts).into_iter().map(Bytes::from).collect()
+            },
+        )
+    }
+
+    fn restore_in_parts(
+        header: SignedHeader,
+        held: Vec<Option<Share>>,
+    ) -> Parts<Option<Vec<(usize, Share)>>> {
+        Parts::new(
+            (header.fields().geometry, held),
+            |(geometry, held), part| codec::restore_part(*geometry, held, part).ok(),
+            |(geometry, held), parts| {
+                codec::join_restored(geometry, &held, Option::from_iter(parts)?).ok().map(shared)
+            },
+        )
     }
 
     fn systematic(chunk: &Bytes, shape: Shape) -> Vec<Self::Piece> {

@@ -25,7 +25,10 @@ pub use self::types::{
 };
 pub use self::unsigned::Unsigned;
 use crate::backend::Backend;
-use crate::backend::{Shape, Share, Undecodable, Verdict};
+use crate::backend::{PARTS, Shape, Share, Undecodable, Verdict};
+
+/// A pass over a block of up to this many bytes takes a few milliseconds, and is left to one worker.
+const MAX_UNSHARED: usize = 8 << 20;
 
 /// Something to [`run`](Job::run) on a worker thread, or on the spot if an [`Allowance`](crate::allowance::Allowance) admits it.
 /// Its result carries the time at which it was handed out.
@@ -76,6 +79,11 @@ pub enum Task<B: Backend> {
         header: SignedHeader,
         chunks: Vec<Bytes>,
     },
+    /// See [`Job::share_out`].
+    Part {
+        work: Work,
+        run: Box<dyn FnOnce() -> Option<Outcome<B>> + Send>,
+    },
 }
 
 /// Commits to a group of generations, and signs their manifests.
@@ -99,6 +107,7 @@ pub enum Outcome<B: Backend> {
     Parity { block: BlockId, parity: Vec<Bytes> },
     Restored { block: BlockId, found: Option<Vec<Restored<B>>> },
     Hashed { block: BlockId, matches: bool },
+    Unfinished,
 }
 
 impl<B: Backend> Job<B> {
@@ -145,8 +154,37 @@ impl<B: Backend> Job<B> {
             Task::Hash { block, header, chunks } => {
                 Outcome::Hashed { block, matches: B::matches(&chunks, &header.hash()) }
             }
+            Task::Part { run, .. } => run().unwrap_or(Outcome::Unfinished),
         };
         Done(outcome, self.1)
+    }
+
+    /// Gives `spawn` the job, or its parts if it is a pass over a large block. The part that ends last has the outcome.
+    pub fn share_out(self, mut spawn: impl FnMut(Self)) {
+        let is_pass = matches!(self.0, Task::Parity { .. } | Task::Restore(_) | Task::Hash { .. });
+        let whole = if is_pass { self.work() } else { Work::default() };
+        let bytes = [whole.parity_from, whole.restored, whole.hashed];
+        let is_large = bytes.iter().any(|&bytes| bytes > MAX_UNSHARED);
+        let parts = match self.0 {
+            Task::Parity { block, geometry, sources } if is_large => {
+                B::make_parity_in_parts(geometry, sources)
+                    .map(move |parity| Outcome::Parity { block, parity })
+            }
+            Task::Restore(restore @ Restore { block, .. }) if is_large => {
+                restore.in_parts().map(move |found| Outcome::Restored { block, found })
+            }
+            Task::Hash { block, header, chunks } if is_large => {
+                B::matches_in_parts(chunks, header.hash())
+                    .map(move |matches| Outcome::Hashed { block, matches })
+            }
+            _ => return spawn(self),
+        };
+        let [parity_from, restored, hashed] = bytes.map(|bytes| bytes / PARTS);
+        for (index, run) in parts.0.into_iter().enumerate() {
+            let rest = if index + 1 == PARTS { whole } else { Work::default() };
+            let work = Work { parity_from, restored, hashed, ..rest };
+            spawn(Job(Task::Part { work, run }, self.1));
+        }
     }
 
     /// What [`run`](Job::run) will have to do, if all that it verifies is honest.
@@ -175,6 +213,7 @@ impl<B: Backend> Job<B> {
             Task::Parity { geometry, .. } => Work { parity_from: geometry.block_len(), ..none },
             Task::Restore(restore) => restore.work(),
             Task::Hash { header, .. } => Work { hashed: header.block_len(), ..none },
+            Task::Part { work, .. } => *work,
         }
     }
 }

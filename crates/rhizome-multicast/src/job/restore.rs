@@ -12,7 +12,7 @@ use rhizome_wire::manifest::Manifest;
 use super::groups::CheckedGroups;
 use super::types::{BlockId, Challenge, Opened, Work};
 use crate::backend::Backend;
-use crate::backend::{Claim, Shape, Share, Verdict};
+use crate::backend::{Claim, Parts, Shape, Share, Verdict};
 
 pub struct Restore<B: Backend> {
     pub block: BlockId,
@@ -35,9 +35,19 @@ pub struct Restored<B: Backend> {
 
 impl<B: Backend> Restore<B> {
     /// Gives nothing if the parity is false.
-    pub(super) fn run(mut self) -> Option<Vec<Restored<B>>> {
+    pub(super) fn run(self) -> Option<Vec<Restored<B>>> {
+        let restored = B::restore(&self.header, &self.held)?;
+        self.check(restored)
+    }
+
+    /// [`Self::run`], for several threads.
+    pub(super) fn in_parts(self) -> Parts<Option<Vec<Restored<B>>>> {
+        let parts = B::restore_in_parts(self.header.clone(), self.held.clone());
+        parts.map(|restored| self.check(restored?))
+    }
+
+    fn check(mut self, restored: Vec<(usize, Share)>) -> Option<Vec<Restored<B>>> {
         let (header, mut found) = (&self.header, Vec::new());
-        let restored = B::restore(header, &self.held)?;
         for (generation, share) in &restored {
             let digest = &mut self.digests[*generation];
             *digest = digest.or_else(|| Manifest::digest_of_note(header, *generation, &share.note));

@@ -43,7 +43,11 @@ impl<R> Default for Dispatcher<R> {
 }
 
 impl<R> Dispatcher<R> {
-    /// For a machine whose workers have cores of their own. Under heavy load they get every job.
+    /// For a machine whose workers have cores of their own. Under heavy load they get every job, which doubles what a
+    /// relay carries. They also share each pass over a block of more than 8 MiB.
+    ///
+    /// Use it with three cores or more, as a node does. It is not the default because with fewer the hand-overs
+    /// only cost CPU. See `journal/cores.md`.
     pub fn with_spare_cores() -> Self {
         Self { load: Some(Load::default()), ..Self::default() }
     }
@@ -156,6 +160,8 @@ impl<R> Dispatcher<R> {
                     self.flush(env);
                     (now, unsent_since) = (env.now(), None);
                 }
+            } else if self.load.is_some() {
+                job.share_out(|job| env.spawn(job));
             } else {
                 env.spawn(job);
             }
