@@ -15,6 +15,7 @@
 //! The packet thread waits for nothing: whatever is slow comes back to it as a call. It runs brief
 //! jobs itself, within an [`Allowance`](rhizome_mesh::Allowance).
 
+mod archive;
 mod config;
 mod cut_offs;
 mod error;
@@ -30,12 +31,13 @@ mod status;
 mod transport;
 mod votes;
 
+pub use archive::Archive;
 pub use config::{DEFAULT_PORT, TransportConfig, own_entry};
 pub use error::{
     ConfigError, FetchError, NotReady, PublishError, ReloadError, StartError, Stopped,
 };
 pub use host::{Holdings, Host, Mesh};
-pub use memory::{Archive, Event, Events, Memory};
+pub use memory::{Event, Events, Memory};
 pub use prometheus_client;
 pub use reloaded::Reloaded;
 pub use rhizome_mesh::votes::{MAX_COMMITTEE, MAX_VOTE_LEN, Topic, Vote, VoteError};

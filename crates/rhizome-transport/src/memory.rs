@@ -4,18 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::mpsc;
 
 use bytes::Bytes;
-use rhizome_mesh::{Block, BlockHash, BlockName, CutOff, Height, PublicKey, Recovered, Time};
+use rhizome_mesh::{Block, BlockHash, BlockName, CutOff, Height, PublicKey, Time};
 use tokio::sync::broadcast::{self, error::RecvError};
 
 use crate::config::DEFAULT_RETAIN_BLOCKS;
-use crate::{
-    Bound, Holdings, Host, Mesh, Remote, StartError, Stopped, Transport, TransportConfig, cut_offs,
-};
+use crate::{Holdings, Host, Mesh, Remote, StartError, TransportConfig, cut_offs};
 
 /// The most blocks of other producers that are kept beside their heights' own. More are handed to the caller alone.
 const MAX_RIVALS: usize = 16;
 
-/// The [`Host`] of [`Transport::start`]. It remembers only its cut-offs across restarts.
+/// The [`Host`] of [`Transport::start`](crate::Transport::start). It remembers only its cut-offs across restarts.
 pub struct Memory {
     remote: Remote<Memory>,
     key: PublicKey,
@@ -33,16 +31,7 @@ pub struct Memory {
     events: broadcast::Sender<Event>,
 }
 
-/// The program's own store of blocks.
-pub trait Archive: Send + Sync {
-    /// Gives a block, from its bytes and its [proof](Block::proof) by way of [`Block::from_parts`].
-    ///
-    /// The method runs on a thread of its own, and may block. Peers choose the names, so a block
-    /// that is not there should be quick to rule out.
-    fn load(&self, name: BlockName) -> Option<Block>;
-}
-
-/// What a [`Transport`] tells its host.
+/// What a [`Transport`](crate::Transport) tells its host.
 #[derive(Clone, Debug)]
 #[expect(clippy::large_enum_variant, reason = "nearly all events are deliveries")]
 pub enum Event {
@@ -64,7 +53,7 @@ pub enum Event {
         signed: [Bytes; 2],
     },
     /// The window has passed these heights, and none was delivered. This is final, though a block that
-    /// an [`Archive`] has can still be fetched by hash.
+    /// an [`Archive`](crate::Archive) has can still be fetched by hash.
     Gap {
         /// The lowest of the heights.
         from: Height,
@@ -82,21 +71,21 @@ pub enum Event {
 pub struct Events(broadcast::Receiver<Event>);
 
 impl Memory {
-    pub(crate) fn start(config: TransportConfig) -> Result<(Transport, Events), StartError> {
+    pub(crate) fn start(
+        config: TransportConfig,
+        remote: Remote<Memory>,
+        cut_offs: Vec<CutOff>,
+    ) -> Result<(Self, Events), StartError> {
         let (key, file) = (config.identity.key(), config.cut_off_file.clone());
-        let cut_offs =
-            cut_offs::read(&file).map_err(|error| StartError::CutOffs(file.clone(), error))?;
-        let recovered = Recovered { cut_offs: cut_offs.clone(), ..Recovered::default() };
-        let bound = Bound::<Memory>::new(&config, recovered)?;
         let (saves, lists) = mpsc::channel();
-        bound.remote().spawn("cut-offs", move || cut_offs::keep(&file, lists))?;
+        remote.spawn("cut-offs", move || cut_offs::keep(&file, lists))?;
         let (events, receiver) =
             broadcast::channel(config.retain_blocks.max(DEFAULT_RETAIN_BLOCKS));
-        let ((loads, names), remote) = (mpsc::channel(), bound.remote());
-        bound.remote().spawn("read", move || {
+        let ((loads, names), packets) = (mpsc::channel(), remote.clone());
+        remote.spawn("read", move || {
             for name in names {
                 let archived = config.archive.as_ref().and_then(|archive| archive.load(name));
-                remote.tell(move |driver| {
+                packets.tell(move |driver| {
                     // The block may have been delivered while the archive was searched.
                     let (now, block) = (driver.now(), driver.host.get(name).or(archived));
                     driver.mesh.handle_loaded(now, name, block);
@@ -104,7 +93,7 @@ impl Memory {
             }
         })?;
         let memory = Memory {
-            remote: bound.remote(),
+            remote,
             key,
             blocks: BTreeMap::new(),
             floor: Height::ZERO,
@@ -115,7 +104,7 @@ impl Memory {
             loads,
             events,
         };
-        Ok((bound.start(memory)?, Events(receiver)))
+        Ok((memory, Events(receiver)))
     }
 
     fn get(&self, name: BlockName) -> Option<Block> {
@@ -156,6 +145,14 @@ impl Memory {
         }
     }
 
+    pub(crate) fn lift_cut_off(&mut self, key: PublicKey) -> bool {
+        let lifted = self.cut_offs.extract_if(.., |cut_off| cut_off.key == key).count();
+        if lifted > 0 {
+            self.save_cut_offs();
+        }
+        lifted > 0
+    }
+
     fn save_cut_offs(&self) {
         // If that thread has ended, the transport is stopping.
         let _ = self.saves.send(self.cut_offs.clone());
@@ -164,21 +161,6 @@ impl Memory {
     fn emit(&self, event: Event) {
         // A program need not listen.
         let _ = self.events.send(event);
-    }
-}
-
-impl Transport {
-    /// Lets a peer that was cut off be a neighbour again. Returns whether it was cut off.
-    pub async fn lift_cut_off(&self, key: PublicKey) -> Result<bool, Stopped> {
-        self.ask(move |driver| {
-            driver.mesh.lift_cut_off(key);
-            let lifted = driver.host.cut_offs.extract_if(.., |cut_off| cut_off.key == key).count();
-            if lifted > 0 {
-                driver.host.save_cut_offs();
-            }
-            lifted > 0
-        })
-        .await
     }
 }
 

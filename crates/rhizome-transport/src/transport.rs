@@ -4,17 +4,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prometheus_client::registry::Registry;
+use rhizome_mesh::votes::{Topic, VoteError};
 use rhizome_mesh::{Block, BlockHash, BlockName, Height, Pin, PublicKey, Roster};
 
 use crate::runtime::Engine;
 use crate::sans_io::{Outcome, Repeat};
 use crate::{
-    Driver, Events, FetchError, Host, Memory, Peers, Publish, PublishError, Published, ReloadError,
-    Reloaded, Remote, StartError, Status, Stopped, Trace, TransportConfig,
+    Driver, FetchError, Host, Memory, Peers, Publish, PublishError, Published, ReloadError,
+    Reloaded, Remote, Status, Stopped, Subscription, Trace,
 };
 
 /// Moves blocks, and leaves to its host which of them matter and how long they are kept. It writes
-/// nothing to disk but [cut-offs](TransportConfig::cut_off_file) and [traces](TransportConfig::trace_dir), and serves no HTTP.
+/// nothing to disk but [cut-offs](crate::TransportConfig::cut_off_file) and [traces](crate::TransportConfig::trace_dir), and serves no HTTP.
 ///
 /// The transport runs on threads of its own, and works under any executor. Clones share it, and it
 /// stops when the last one is dropped. With the usual host it remembers only its cut-offs across
@@ -35,17 +36,10 @@ use crate::{
 pub struct Transport<H: Host = Memory>(Arc<Running<H>>);
 
 /// Stops the threads when it is dropped.
-struct Running<H: Host>(Arc<Engine<H>>);
-
-impl Transport {
-    /// Binds the UDP socket and starts looking for neighbours. For another host, see [`Bound`](crate::Bound).
-    pub fn start(config: TransportConfig) -> Result<(Self, Events), StartError> {
-        Memory::start(config)
-    }
-}
+struct Running<H: Host>(Arc<Engine<Driver<H>>>);
 
 impl<H: Host> Transport<H> {
-    pub(crate) fn new(engine: Arc<Engine<H>>) -> Self {
+    pub(crate) fn new(engine: Arc<Engine<Driver<H>>>) -> Self {
         Self(Arc::new(Running(engine)))
     }
 
@@ -60,7 +54,7 @@ impl<H: Host> Transport<H> {
     }
 
     /// Names the next few producers, soonest first, so that their trees are ready. It is a hint and
-    /// never a permission. The [judge](TransportConfig::judge) is asked again about the headers that it put off.
+    /// never a permission. The [judge](crate::TransportConfig::judge) is asked again about the headers that it put off.
     pub fn expect(&self, producers: Vec<PublicKey>) {
         self.remote().tell(move |driver| driver.mesh.expect(driver.now(), &producers));
     }
@@ -134,6 +128,39 @@ impl<H: Host> Transport<H> {
         self.remote().tell(move |driver| driver.mesh.cancel(driver.now(), name));
     }
 
+    /// Sends a vote, or any other message of up to 64 KiB, to every other member. Each gets it at most once and in
+    /// no order. `Ok` does not mean that it will arrive: it is repeated for up to ten seconds, and then dropped.
+    pub async fn broadcast(&self, topic: &str, data: impl Into<Bytes>) -> Result<(), VoteError> {
+        self.send_vote(None, topic.parse()?, data.into()).await
+    }
+
+    /// Like [`broadcast`](Self::broadcast), to one member.
+    pub async fn send_to(
+        &self,
+        member: PublicKey,
+        topic: &str,
+        data: impl Into<Bytes>,
+    ) -> Result<(), VoteError> {
+        self.send_vote(Some(member), topic.parse()?, data.into()).await
+    }
+
+    /// The votes of a topic that arrive from now on. Each reader gets all. With no reader they are dropped.
+    pub async fn subscribe(&self, topic: &str) -> Result<Subscription, VoteError> {
+        let topic = topic.parse()?;
+        self.ask(|driver| driver.readers.add(topic)).await.or(Err(VoteError::Stopped))
+    }
+
+    async fn send_vote(
+        &self,
+        to: Option<PublicKey>,
+        topic: Topic,
+        data: Bytes,
+    ) -> Result<(), VoteError> {
+        let sent =
+            self.ask(move |driver| driver.mesh.send_vote(driver.now(), to.as_ref(), &topic, &data));
+        sent.await.or(Err(VoteError::Stopped))?
+    }
+
     /// The roster in force.
     pub fn roster(&self) -> Arc<Roster> {
         self.engine().roster.lock().clone()
@@ -145,7 +172,7 @@ impl<H: Host> Transport<H> {
         self.set_peers(Some(roster), None).await
     }
 
-    /// Replaces the [pins](TransportConfig::pins). Links whose pins are the same stay up.
+    /// Replaces the [pins](crate::TransportConfig::pins). Links whose pins are the same stay up.
     pub async fn set_pins(&self, pins: Vec<Pin>) -> Result<Reloaded, ReloadError> {
         self.set_peers(None, Some(pins)).await
     }
@@ -237,8 +264,19 @@ impl<H: Host> Transport<H> {
         self.remote().stopped().await;
     }
 
-    fn engine(&self) -> &Engine<H> {
+    pub(crate) fn engine(&self) -> &Engine<Driver<H>> {
         &self.0.0
+    }
+}
+
+impl Transport {
+    /// Lets a peer that was cut off be a neighbour again. Returns whether it was cut off.
+    pub async fn lift_cut_off(&self, key: PublicKey) -> Result<bool, Stopped> {
+        self.ask(move |driver| {
+            driver.mesh.lift_cut_off(key);
+            driver.host.lift_cut_off(key)
+        })
+        .await
     }
 }
 

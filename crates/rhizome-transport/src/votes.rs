@@ -1,57 +1,18 @@
-//! Votes, from a program to the packet thread and from there to the program's readers.
+//! Votes, from the packet thread to the program's readers.
 //!
 //! Invariant: the packet thread never waits for a reader, and a reader's backlog is bounded.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
-use rhizome_mesh::PublicKey;
-use rhizome_mesh::votes::{Topic, Vote, VoteError};
+use rhizome_mesh::votes::{Topic, Vote};
 use tokio::sync::watch;
-
-use crate::{Host, Transport};
 
 /// How many bytes of votes may wait for one reader.
 const MAX_BACKLOG: usize = 16 << 20;
 /// What a waiting vote counts for beside its data.
 const VOTE_OVERHEAD: usize = 256;
-
-impl<H: Host> Transport<H> {
-    /// Sends a vote, or any other message of up to 64 KiB, to every other member. Each gets it at most once and in
-    /// no order. `Ok` does not mean that it will arrive: it is repeated for up to ten seconds, and then dropped.
-    pub async fn broadcast(&self, topic: &str, data: impl Into<Bytes>) -> Result<(), VoteError> {
-        self.send_vote(None, topic.parse()?, data.into()).await
-    }
-
-    /// Like [`broadcast`](Self::broadcast), to one member.
-    pub async fn send_to(
-        &self,
-        member: PublicKey,
-        topic: &str,
-        data: impl Into<Bytes>,
-    ) -> Result<(), VoteError> {
-        self.send_vote(Some(member), topic.parse()?, data.into()).await
-    }
-
-    /// The votes of a topic that arrive from now on. Each reader gets all. With no reader they are dropped.
-    pub async fn subscribe(&self, topic: &str) -> Result<Subscription, VoteError> {
-        let topic = topic.parse()?;
-        self.ask(|driver| driver.readers.add(topic)).await.or(Err(VoteError::Stopped))
-    }
-
-    async fn send_vote(
-        &self,
-        to: Option<PublicKey>,
-        topic: Topic,
-        data: Bytes,
-    ) -> Result<(), VoteError> {
-        let sent =
-            self.ask(move |driver| driver.mesh.send_vote(driver.now(), to.as_ref(), &topic, &data));
-        sent.await.or(Err(VoteError::Stopped))?
-    }
-}
 
 /// One reader's votes of one topic.
 pub struct Subscription {
@@ -116,7 +77,7 @@ struct Reader {
 pub(crate) struct Readers(BTreeMap<Topic, Vec<Reader>>);
 
 impl Readers {
-    fn add(&mut self, topic: Topic) -> Subscription {
+    pub fn add(&mut self, topic: Topic) -> Subscription {
         self.0.retain(|_, readers| {
             readers.retain(|reader| !reader.arrivals.is_closed());
             !readers.is_empty()
@@ -139,6 +100,8 @@ impl Readers {
 
 #[cfg(test)]
 mod tests {
+    use rhizome_mesh::PublicKey;
+
     use super::*;
 
     #[tokio::test]

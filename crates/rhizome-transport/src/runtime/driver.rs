@@ -16,16 +16,16 @@ use tokio::sync::oneshot;
 use tracing::{debug, warn};
 
 use super::clock::{Arrivals, Clock};
-use super::engine::{Engine, Message, Remote};
+use super::engine::{Engine, Message};
 use super::fetching::Fetching;
 use super::mailbox::Mailbox;
 use super::network::Network;
+use super::signing::Signing;
 use crate::config::has_spare_cores;
 use crate::reloaded::Succession;
 use crate::sans_io::{Dispatcher, Environment, Outcome, Repeat, Vitals};
-use crate::signer::{SignError, Signing};
 use crate::votes::Readers;
-use crate::{Host, Mesh, NotReady, Publish, PublishError, ReloadError, own_entry};
+use crate::{Host, Mesh, NotReady, Publish, PublishError, ReloadError, SignError, own_entry};
 
 type Reply = oneshot::Sender<Result<Outcome, PublishError>>;
 
@@ -37,8 +37,8 @@ pub struct Driver<H: Host> {
     pub host: H,
     /// Why the last roster was refused, if it was.
     pub roster_error: Option<String>,
-    pub(crate) signing: Signing<H>,
-    engine: Arc<Engine<H>>,
+    pub(crate) signing: Signing<Driver<H>>,
+    engine: Arc<Engine<Driver<H>>>,
     socket: Socket,
     pub(super) network: Network,
     clock: Clock,
@@ -62,13 +62,13 @@ impl<H: Host> Driver<H> {
         dispatcher.handle_saved(now, &mut real, height, result);
     }
 
-    pub(crate) fn handle_signature(&mut self, done: Done<Ristretto>) {
+    fn handle_signature(&mut self, done: Done<Ristretto>) {
         self.signing.error = None;
         self.mesh.handle_done(self.now(), done);
     }
 
     /// The signer gave no signature, so the height is open again.
-    pub(crate) fn handle_unsigned(&mut self, height: Height, error: SignError) {
+    fn handle_unsigned(&mut self, height: Height, error: SignError) {
         warn!(height = height.0, %error, "the signer gave no signature");
         self.signing.error =
             Some(format!("its signer gave no signature for height {height}: {error}"));
@@ -109,16 +109,16 @@ impl<H: Host> Driver<H> {
     }
 
     pub(super) fn new(
-        engine: Arc<Engine<H>>,
+        engine: Arc<Engine<Driver<H>>>,
         mesh: Mesh,
         host: H,
-        signing: Signing<H>,
+        signing: Signing<Driver<H>>,
         mut socket: Socket,
     ) -> Self {
         if let Err(error) = socket.add_quiet_queue() {
             debug!(%error, "every keepalive will wake the packet thread");
         }
-        let mut network = Network::new(socket.address(), Remote::new(Arc::clone(&engine)));
+        let mut network = Network::new(socket.address(), engine.packets.clone());
         network.set_contacts(mesh.config());
         Self {
             mesh,
@@ -196,7 +196,7 @@ impl<H: Host> Driver<H> {
         newest.plus(1).0.max(self.mesh.roster().first_height())
     }
 
-    pub(super) fn run(mut self, mailbox: Mailbox<Message<H>>) {
+    pub(super) fn run(mut self, mailbox: Mailbox<Message<Driver<H>>>) {
         loop {
             let (now, unix_time) = (self.now(), UNIX_EPOCH.elapsed().unwrap_or_default());
             self.mesh.handle_clock(now, unix_time);
@@ -210,6 +210,11 @@ impl<H: Host> Driver<H> {
             for message in mailbox.take() {
                 match message {
                     Message::Done(done) => self.mesh.handle_done(self.now(), done),
+                    Message::Signed(done) => self.handle_signature(done),
+                    Message::Unsigned(height, error) => self.handle_unsigned(height, error),
+                    Message::Resolved(peer, entry, addresses) => {
+                        self.network.handle_resolved(&mut self.mesh, peer, &entry, addresses);
+                    }
                     Message::Call(call) => call(&mut self),
                     Message::Stop => return,
                 }
@@ -257,7 +262,7 @@ impl<H: Host> Driver<H> {
     }
 
     /// Sleeps until there is something to do.
-    fn wait(&mut self, mailbox: &Mailbox<Message<H>>) {
+    fn wait(&mut self, mailbox: &Mailbox<Message<Driver<H>>>) {
         let (now, timeout) = (self.now(), self.mesh.poll_timeout().min(self.host.poll_timeout()));
         let gathering_until = self.dispatcher.rest(now, self.mesh.gathering_until(), timeout);
         if now < gathering_until {
@@ -275,8 +280,8 @@ impl<H: Host> Driver<H> {
 }
 
 struct Real<'a, H: Host> {
-    engine: &'a Engine<H>,
-    signing: &'a Signing<H>,
+    engine: &'a Engine<Driver<H>>,
+    signing: &'a Signing<Driver<H>>,
     mesh: &'a mut Mesh,
     host: &'a mut H,
     socket: &'a mut Socket,

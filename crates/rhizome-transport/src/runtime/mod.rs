@@ -1,5 +1,6 @@
 //! The socket, the packet thread and the workers.
 
+mod bound;
 mod clock;
 mod driver;
 mod engine;
@@ -7,10 +8,13 @@ mod fetching;
 mod mailbox;
 mod network;
 mod queue;
+mod remote;
+mod signing;
 mod traces;
 
+pub use self::bound::Bound;
 pub use self::driver::Driver;
 pub(crate) use self::engine::Engine;
-pub use self::engine::{Bound, Remote};
 pub use self::network::UnreachableMembers;
 pub use self::queue::{Closed, Queue};
+pub use self::remote::Remote;

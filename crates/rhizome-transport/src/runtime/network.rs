@@ -8,8 +8,9 @@ use rhizome_mesh::{Config, MemberAddress, Place};
 use rhizome_net::{Resolver, is_own, reaches};
 use tracing::warn;
 
-use super::engine::Remote;
-use crate::{Host, Mesh};
+use super::engine::Message;
+use super::mailbox::Address;
+use crate::Mesh;
 
 /// How often the names of silent peers are handed to the resolver.
 const REVIEW_NAMES: Duration = Duration::from_millis(250);
@@ -46,8 +47,8 @@ pub(super) struct Network {
 }
 
 impl Network {
-    pub fn new<H: Host>(listen: SocketAddr, remote: Remote<H>) -> Self {
-        let resolver = Resolver::new(report_to(remote));
+    pub fn new<D: 'static>(listen: SocketAddr, packets: Address<Message<D>>) -> Self {
+        let resolver = Resolver::new(report_to(packets));
         Self { listen, resolver, next_names: Time::ZERO, next_lines: Time::ZERO }
     }
 
@@ -56,6 +57,22 @@ impl Network {
         self.resolver.set_contacts(config.contacts());
         if let Some(unreachable) = UnreachableMembers::find(self.listen, config) {
             warn!("{unreachable}");
+        }
+    }
+
+    pub fn handle_resolved(
+        &mut self,
+        mesh: &mut Mesh,
+        peer: PeerId,
+        entry: &MemberAddress,
+        addresses: Addresses,
+    ) {
+        // The roster may have changed while this message waited.
+        if mesh.config().address(peer) == entry {
+            mesh.set_addresses(peer, addresses);
+            if mesh.roster().member(peer).key == mesh.config().identity.key() {
+                self.next_lines = Time::ZERO;
+            }
         }
     }
 
@@ -80,20 +97,10 @@ impl Network {
 }
 
 /// Hands the resolver's results to the packet thread.
-fn report_to<H: Host>(
-    remote: Remote<H>,
+fn report_to<D>(
+    packets: Address<Message<D>>,
 ) -> impl Fn(PeerId, MemberAddress, Addresses) + Send + Sync {
-    move |peer, entry, addresses| {
-        remote.tell(move |driver| {
-            // The roster may have changed while this call waited.
-            if *driver.mesh.config().address(peer) == entry {
-                driver.mesh.set_addresses(peer, addresses);
-                if driver.mesh.roster().member(peer).key == driver.mesh.config().identity.key() {
-                    driver.network.next_lines = Time::ZERO;
-                }
-            }
-        });
-    }
+    move |peer, entry, addresses| packets.send(Message::Resolved(peer, entry, addresses))
 }
 
 #[cfg(test)]
@@ -124,7 +131,8 @@ mod tests {
         };
         let (validator, _events) = start(&hidden, vec![Pin::of(&sentry, at(200))], 201);
         let name_server = Arc::new(Mutex::new(at(202)));
-        let (asked, report) = (Arc::clone(&name_server), Box::new(report_to(validator.remote())));
+        let packets = validator.engine().packets.clone();
+        let (asked, report) = (Arc::clone(&name_server), Box::new(report_to(packets)));
         let resolver = Resolver::with(Box::new(move |_, _| Ok(vec![*asked.lock()])), report);
         let pins = vec![Pin::of(&sentry, "sentry.test:1".parse::<MemberAddress>().unwrap())];
         let use_names = move |driver: &mut crate::Driver<_>| {

@@ -13,9 +13,10 @@ use std::time::Duration;
 use rhizome_link::Time;
 use rhizome_mesh::{Allowance, Backend, Event, Height, Mesh};
 
+use super::calls::{Publish, Repeat};
 use super::environment::Environment;
 use super::load::Load;
-use super::publishing::{Publish, Publishing, Repeat};
+use super::publishing::Publishing;
 use super::vitals::Vitals;
 use crate::PublishError;
 

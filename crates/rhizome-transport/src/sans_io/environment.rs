@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use rhizome_link::Time;
-use rhizome_mesh::{Backend, BlockHash, Done, Event, Fetched, Height, Job, Mesh};
+use rhizome_mesh::{Backend, Done, Event, Fetched, Height, Job, Mesh};
 
-use crate::{Publish, PublishError};
+use super::calls::{Outcome, Publish};
+use crate::PublishError;
 
 /// A mesh with a clock, a socket, workers and a host: real ones in a transport, and models of them in the
 /// simulator. No method may block.
@@ -43,16 +44,4 @@ pub trait Environment {
 
     /// Ends a wait that the mesh's `fetch` began.
     fn fetched(&mut self, fetched: Fetched);
-}
-
-/// How a call to publish ended, if it was not refused.
-#[derive(Debug, PartialEq, Eq)]
-pub enum Outcome {
-    Signed {
-        hash: BlockHash,
-    },
-    /// A block exists already. The caller compares hashes, which is too much work for the packet thread.
-    Taken {
-        hash: BlockHash,
-    },
 }

@@ -1,13 +1,14 @@
 //! The packet thread's logic, which does no I/O. The simulator runs it too. It is public for the
 //! simulator's sake alone, and may change at any time.
 
+mod calls;
 mod dispatcher;
 mod environment;
 mod load;
 mod publishing;
 mod vitals;
 
+pub use self::calls::{Outcome, Publish, Published, Repeat};
 pub use self::dispatcher::Dispatcher;
-pub use self::environment::{Environment, Outcome};
-pub use self::publishing::{Publish, Published, Repeat};
+pub use self::environment::Environment;
 pub use self::vitals::Vitals;

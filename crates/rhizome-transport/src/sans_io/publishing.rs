@@ -6,55 +6,15 @@ use bytes::Bytes;
 use rhizome_link::Time;
 use rhizome_mesh::{BlockHash, Height, PublishError as Refused, Roster};
 use rhizome_trace::Stage;
-use serde::{Deserialize, Serialize};
 use tracing::info;
 
-use super::environment::{Environment, Outcome};
+use super::calls::{Outcome, Publish, Repeat};
+use super::environment::Environment;
 use super::vitals::Vitals;
 use crate::PublishError;
 
 /// Callers who may wait behind the first for one height.
 const MAX_QUEUED: usize = 8;
-
-/// A call to publish.
-pub struct Publish {
-    /// The block's height.
-    pub height: Height,
-    /// The [note](crate::Header::note) for the other members' judges.
-    pub note: Bytes,
-    /// The block.
-    pub bytes: Bytes,
-    /// Tells the [`Host`](crate::Host) that a height far above the last known one is meant.
-    pub may_leap: bool,
-}
-
-impl Publish {
-    /// A height further than this above the last known one is a *leap*. That leaves room for rounds or
-    /// authors in a height's low bits, and rejects a timestamp or a hash passed as a height by
-    /// mistake.
-    pub const MAX_STEP: u64 = 1 << 20;
-}
-
-/// A block that is signed and on its way.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Published {
-    /// The block's height.
-    pub height: Height,
-    /// BLAKE3 of the block's bytes.
-    pub hash: BlockHash,
-    /// The block's length in bytes.
-    pub size: usize,
-    /// False if these very bytes had been published at this height before.
-    #[serde(skip)]
-    pub is_new: bool,
-}
-
-/// The bytes of a block that has been signed before.
-pub struct Repeat {
-    pub height: Height,
-    pub hash: BlockHash,
-    pub bytes: Bytes,
-}
 
 /// Holds as many heights as the mesh has agreed to publish at once.
 pub struct Publishing<R>(BTreeMap<Height, Waiting<R>>);
