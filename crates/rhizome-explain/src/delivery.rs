@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 use rhizome_trace::{Event, Way};
 use serde::Serialize;
 
-use crate::DEADLINE_MS;
 use crate::life::{Life, Live, Stages, Window};
 use crate::traces::Traces;
+use crate::{DEADLINE_MS, phrases};
 
 /// What holds a block up shows within this time of its arrival. Later state would only dilute it.
 const LONGEST_WINDOW_MS: f64 = 6000.0;
@@ -335,7 +335,7 @@ impl Hop {
         let verb = if self.way == Way::Tree { "gets" } else { "pulls" };
         let mut text = format!("{verb} generation {} from node {}", self.generation, self.from);
         if !self.abandoned.is_empty() {
-            text += &format!(", after waiting for {}", crate::wording::nodes(&self.abandoned));
+            text += &format!(", after waiting for {}", phrases::nodes(&self.abandoned));
         }
         text
     }

@@ -12,8 +12,9 @@ use crate::compare::Comparison;
 use crate::delivery::{Block, Delivery, Phase, Span};
 use crate::life::{Decided, Life, Stages, Window};
 use crate::measure::{BITS_PER_BYTE, Load, Measure};
-use crate::traces::Traces;
-use crate::{DEADLINE_MS, median, wording};
+use crate::traces::{ExplainError, Traces};
+use crate::wording::Evidence;
+use crate::{DEADLINE_MS, median, phrases, wording};
 
 /// How many healthy blocks a block is held against.
 const HEALTHY_BLOCKS: usize = 5;
@@ -118,24 +119,29 @@ pub struct Cause {
     pub evidence: Vec<Evidence>,
 }
 
-/// One way in which the state differed.
-#[derive(Clone, Debug, Serialize)]
-pub struct Evidence {
-    /// What was measured.
-    pub measure: &'static str,
-    /// Its value during the block.
-    pub value: f64,
-    /// The value that it was held against, which is infinite for a limit that was not in force.
-    pub usual: f64,
-    /// Where that value is from.
-    pub against: &'static str,
-    /// All of that, in words.
-    pub text: String,
-    /// The decision that set it, with its inputs.
-    pub set_by: Option<String>,
+impl Traces {
+    /// Explains the delivery of a block to one `node`, or else to the slowest.
+    pub fn explain(&self, height: u64, node: Option<u32>) -> Result<Explanation, ExplainError> {
+        let unknown = || {
+            let heights = self.heights();
+            let known = heights.first().copied().zip(heights.last().copied());
+            ExplainError::UnknownHeight { height, known }
+        };
+        let block = Block::find(self, height).ok_or_else(unknown)?;
+        let delivery = match node {
+            Some(node) => block.delivery_to(node).ok_or(ExplainError::UnknownNode(node))?,
+            None => block.slowest().ok_or_else(unknown)?,
+        };
+        Ok(explain(&delivery))
+    }
+
+    /// What holds the first trace's node back at the end of its trace, if anything does.
+    pub fn limit_now(&self) -> Option<Cause> {
+        limit_now(self, self.lives.first()?)
+    }
 }
 
-pub(crate) fn explain(delivery: &Delivery) -> Explanation {
+fn explain(delivery: &Delivery) -> Explanation {
     let (block, window) = (&delivery.block, delivery.window());
     let healthy = healthy(block, delivery.life, delivery.took());
     let (involved, step) = (delivery.involved(), block.lives.len().div_ceil(SAMPLE));
@@ -203,7 +209,7 @@ pub(crate) fn explain(delivery: &Delivery) -> Explanation {
     }
 }
 
-pub(crate) fn limit_now(traces: &Traces, life: &Life) -> Option<Cause> {
+fn limit_now(traces: &Traces, life: &Life) -> Option<Cause> {
     let opened = life
         .blocks
         .iter()
@@ -296,7 +302,7 @@ fn lost_neighbours(Comparison { lives, window, .. }: &Comparison) -> Vec<String>
     let widely = lost.into_iter().filter(|(_, ends)| ends.len() > (lives.len() / 3).max(1));
     let describe = |(peer, ends): (u32, Vec<&Decided>)| {
         let ((at, decision), count) = (ends[ends.len() / 2], ends.len());
-        let ago = wording::time(window.from - at);
+        let ago = phrases::time(window.from - at);
         format!(
             "{count} nodes lost their links to node {peer} about {ago} earlier: {}.",
             decision.reason
@@ -328,7 +334,7 @@ fn notes(delivery: &Delivery) -> Vec<String> {
     if let untraced @ [_, ..] = &untraced.collect::<Vec<_>>()[..] {
         notes.push(format!(
             "There is no trace of {}, on the last generation's way.",
-            wording::nodes(untraced)
+            phrases::nodes(untraced)
         ));
     }
     if block.producer_id() == Some(node) && !block.is_refused() {
@@ -337,7 +343,7 @@ fn notes(delivery: &Delivery) -> Vec<String> {
         );
     }
     if life.from > block.began {
-        let after = wording::time(life.from - block.began);
+        let after = phrases::time(life.from - block.began);
         notes.push(format!(
             "The trace of node {node} begins {after} after the publish: it was probably down."
         ));

@@ -20,20 +20,23 @@ mod blame;
 mod compare;
 mod delivery;
 mod explanation;
+mod files;
 mod life;
 mod measure;
 mod numbers;
 mod perfetto;
+mod phrases;
 mod picture;
 mod render;
 mod traces;
 mod wording;
 
 pub use self::delivery::{Phase, Span};
-pub use self::explanation::{Cause, Evidence, Explanation, PhaseTime};
+pub use self::explanation::{Cause, Explanation, PhaseTime};
 pub use self::perfetto::write_perfetto;
 pub use self::picture::Picture;
 pub use self::traces::{ExplainError, Traces};
+pub use self::wording::Evidence;
 
 /// A block that takes longer, in milliseconds, is late.
 const DEADLINE_MS: f64 = 1500.0;

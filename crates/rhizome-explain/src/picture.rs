@@ -11,7 +11,7 @@ use crate::explanation::Explanation;
 use crate::explanation::RECENT_MS;
 use crate::life::Subject;
 use crate::traces::Traces;
-use crate::{DEADLINE_MS, wording};
+use crate::{DEADLINE_MS, phrases};
 
 /// The charts reach this far after the delivery.
 const AFTER_MS: f64 = 15_000.0;
@@ -129,7 +129,7 @@ impl<'a> Picture<'a> {
                 phase.label(),
                 span.node,
                 Escaped(&span.what),
-                wording::time(length),
+                phrases::time(length),
                 percent(span.from_ms),
                 percent(length),
             )?;

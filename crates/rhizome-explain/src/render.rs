@@ -3,7 +3,8 @@
 use std::fmt::{self, Display, Formatter};
 
 use crate::explanation::{Cause, Explanation};
-use crate::wording::{node_name, time};
+use crate::phrases::time;
+use crate::wording::node_name;
 
 impl Explanation {
     /// One sentence on how long the block took.

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use rhizome_trace::{Decision, Quantity, Text};
+use serde::Serialize;
 
 use crate::blame::{Finding, Suspect};
 use crate::compare::{Difference, Yardstick};
-use crate::explanation::Evidence;
 use crate::life::{Decided, Life, PAUSE_MS, Subject, Window};
 use crate::measure::Measure;
+use crate::phrases::{nodes, time};
 use crate::traces::Traces;
 use crate::{median, quantile};
 
@@ -16,6 +17,23 @@ use crate::{median, quantile};
 const NO_QUEUE_MS: f32 = 4.0;
 /// How far beyond a decision or a block the trace is searched for what came of it.
 const HINDSIGHT_MS: f64 = 5000.0;
+
+/// One way in which the state differed.
+#[derive(Clone, Debug, Serialize)]
+pub struct Evidence {
+    /// What was measured.
+    pub measure: &'static str,
+    /// Its value during the block.
+    pub value: f64,
+    /// The value that it was held against, which is infinite for a limit that was not in force.
+    pub usual: f64,
+    /// Where that value is from.
+    pub against: &'static str,
+    /// All of that, in words.
+    pub text: String,
+    /// The decision that set it, with its inputs.
+    pub set_by: Option<String>,
+}
 
 /// What a finding most probably means, in one sentence.
 pub(crate) fn headline(traces: &Traces, finding: &Finding, window: Window) -> String {
@@ -344,17 +362,4 @@ fn lost_links(difference: &Difference, window: Window) -> Option<String> {
 fn when(at: f64, window: Window) -> String {
     let side = if at < window.from { "before" } else { "after" };
     format!("{} {side} the publish", time((at - window.from).abs()))
-}
-
-pub(crate) fn time(ms: f64) -> String {
-    if ms < 2000.0 { format!("{ms:.0} ms") } else { format!("{:.1} s", ms / 1e3) }
-}
-
-pub(crate) fn nodes(ids: &[u32]) -> String {
-    let list = |ids: &[u32]| ids.iter().map(u32::to_string).collect::<Vec<_>>().join(", ");
-    match ids {
-        [id] => format!("node {id}"),
-        [first @ .., last] if ids.len() <= 5 => format!("nodes {} and {last}", list(first)),
-        _ => format!("{} nodes", ids.len()),
-    }
 }

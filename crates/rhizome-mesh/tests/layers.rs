@@ -9,16 +9,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// The crates whose files still form a cycle.
-const TANGLED: &[&str] = &[
-    "rhizome",
-    "rhizome-codec",
-    "rhizome-explain",
-    "rhizome-lab",
-    "rhizome-multicast",
-    "rhizome-net",
-    "rhizome-overlay",
-    "rhizome-transport",
-];
+const TANGLED: &[&str] = &["rhizome", "rhizome-codec", "rhizome-lab", "rhizome-multicast"];
 
 /// A path from the crate's root, such as `["trees", "size"]`.
 type Name = Vec<String>;

@@ -7,6 +7,8 @@ use rustix::net::sockopt;
 
 /// A tenth of a second at 300 Mbit/s, so that losing the CPU for a while loses no packets.
 pub(crate) const SOCKET_BUFFER: usize = 4 << 20;
+/// Room for one receive, in which the kernel may join datagrams.
+pub(crate) const RECEIVE_SLOT: usize = 1 << 16;
 
 /// The system grants a socket less buffer than a node asks for. The message names the fix.
 #[derive(Clone, Copy, Debug, thiserror::Error)]

@@ -11,9 +11,8 @@ use std::time::{Duration, Instant};
 
 use quinn_udp::{RecvMeta, UdpSocketState};
 
-use crate::buffers::SmallBuffers;
+use crate::buffers::{RECEIVE_SLOT, SmallBuffers};
 use crate::errors::FLOOD_LASTS;
-use crate::socket::RECEIVE_SLOT;
 
 const BATCH: usize = 16;
 /// Twelve neighbours send fewer packets than this between two beats, and the smallest buffer holds more.

@@ -14,7 +14,7 @@ use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::net::{AddressFamily, SocketType, sockopt};
 use tracing::warn;
 
-use crate::buffers::SmallBuffers;
+use crate::buffers::{RECEIVE_SLOT, SmallBuffers};
 use crate::drops::{Backlog, DropMeter};
 use crate::errors::ErrorQueue;
 use crate::own::refuse_foreign;
@@ -22,7 +22,6 @@ use crate::quiet::QuietQueue;
 
 /// The most that the kernel joins into one receive, or cuts one send into.
 const MAX_RUN_BYTES: usize = 65_000;
-pub(crate) const RECEIVE_SLOT: usize = 1 << 16;
 
 /// A UDP socket that never blocks.
 pub struct Socket {

@@ -4,11 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::fields::Fields;
 use super::{Member, MemberName, Roster};
 use crate::names::PublicKey;
-
-/// The lines of one table of a roster file: each field's name, and its value in TOML.
-pub(super) type Fields = Vec<(&'static str, String)>;
 
 /// A line of a roster file that differs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,12 +87,6 @@ impl Roster {
             Vec::from_iter(keys.filter(produces))
         };
         shared(self, next) != shared(next, self)
-    }
-}
-
-pub(super) fn write_fields(text: &mut String, fields: Fields) {
-    for (field, value) in fields {
-        text.extend([field, " = ", &value, "\n"]);
     }
 }
 

@@ -8,7 +8,7 @@ use ed25519_dalek::VerifyingKey;
 use rhizome_codec::{Generators, POINT_BYTES, Trapdoor};
 use serde::{Deserialize, Serialize};
 
-use super::changes::{Fields, write_fields};
+use super::fields::{Fields, write_fields};
 use super::{MemberAddress, MemberName, RosterError, WitnessSet, width_at};
 use crate::identity::Identity;
 use crate::link_proof::LinkProof;
