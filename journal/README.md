@@ -35,6 +35,8 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Slow nodes](slow-nodes.md) | current | |
 | [Outages](outages.md) | partly superseded | [overload](overload.md) |
 | [Many small blocks at once](small-blocks.md) | current | |
+| [Blocks of 128 MiB](large-blocks.md) | current | |
+| [Sending a block while it is built](streaming.md) | current | |
 
 ## Who are a node's neighbours?
 
@@ -106,6 +108,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Lookouts](lookouts.md) | current | |
 | [Skips](skips.md) | current | |
 | [Asking for names](inquiries.md) | current | |
+| [A pin's tallies](tallies.md) | current | |
 | [Keepers by stake](keepers-by-stake.md) | current | |
 | [A remote signer](signer.md) | current | |
 
@@ -123,6 +126,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [The packet thread](packet-thread.md) | current | |
 | [On crowded machines](crowding.md) | current | |
 | [The packet thread on a beat](beat.md) | current | |
+| [Several cores](cores.md) | current | |
 | [Real hosts](real-hosts.md) | current | |
 | [The key of direct datagrams](direct-key.md) | current | |
 | [The API's token](api-token.md) | current | |
@@ -146,6 +150,8 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Components](components.md) | partly superseded | [one table of blocks](table.md) |
 | [One table of blocks](table.md) | current | |
 | [The mesh in two halves](halves.md) | current | |
+| [Three more crates](crates.md) | current | |
+| [Plumbing that stays hand-written](libraries.md) | current | |
 | [Hosts](hosts.md) | current | |
 | [Fewer mechanisms](fewer-mechanisms.md) | partly superseded | [one rule for a timeout](timeouts.md) |
 | [Small rules](small-rules.md) | current | |
