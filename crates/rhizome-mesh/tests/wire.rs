@@ -7,9 +7,9 @@ use rand::{RngExt, SeedableRng};
 use rhizome_codec::{Geometry, Share, make_parity};
 use rhizome_mesh::backend::Signatures;
 use rhizome_mesh::wire::{
-    Advert, Advertised, Backlist, Bulletin, BulletinRequest, Bundle, EPOCH_PAGE, Feedback, Flood,
-    Frame, Inventory, Name, Names, NamesRequest, Phase, PieceHead, Poll, PollAnswer, Post, Query,
-    RankReport, STRIPES,
+    Advert, Advertised, Backlist, Bulletin, BulletinRequest, Bundle, Canvass, EPOCH_PAGE, Feedback,
+    Flood, Frame, Inventory, Name, Names, NamesRequest, Phase, PieceHead, Poll, PollAnswer, Post,
+    Query, RankReport, STRIPES, Tallies, Tally,
 };
 use rhizome_mesh::{Header, Height, Identity, Manifest, Ristretto, SignedHeader};
 
@@ -163,7 +163,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
     written(frames)
 }
 
-/// The same for the frames of epochs and names.
+/// The same for the frames of epochs, names and tallies.
 fn epoch_vectors() -> Vec<(&'static str, Vec<u8>)> {
     let (epoch, parent, wish) = ([1; 16], [2; 16], [3; 16]);
     let post = Post { phase: Phase::InOffice, number: 6, epoch, parent, wish };
@@ -183,7 +183,19 @@ fn epoch_vectors() -> Vec<(&'static str, Vec<u8>)> {
     };
     let (closed, names) = (vec![Height(3)..=Height(4)], vec![name(9, 7, true), name(7, 6, false)]);
     let (floor, proven) = (Height(2), vec![Height(2)..=Height(2)]);
+    let canvass =
+        Canvass { stamp, hops: 2, max_age: Duration::from_micros(5), heights: vec![Height(7)] };
+    let tally = |height, is_final, held| Tally {
+        height: Height(height),
+        candidates: vec![[4; 32].into()],
+        age: Duration::from_micros(3),
+        is_final,
+        held: Some([held; 32].into()),
+    };
+    let tallies = vec![tally(7, true, 4), tally(8, false, 5)];
     written([
+        ("canvass", Frame::Canvass(canvass)),
+        ("tallies", Frame::Tallies(Tallies { stamp, post, is_settled: true, tallies })),
         ("roll-call", Frame::RollCall),
         ("post", Frame::Post(post)),
         ("epoch-page", Frame::EpochPage { epoch, page: 1, bytes: &[0xee; 4] }),
@@ -227,7 +239,7 @@ fn frames_change_only_with_the_version() {
     let frames: Vec<u8> =
         vectors().into_iter().chain(epoch_vectors()).flat_map(|(_, bytes)| bytes).collect();
     let hash = blake3::hash(&frames).to_hex();
-    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (11, "046ab7b3bd7177e0"));
+    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (11, "ad29f4535bf5e7fa"));
 }
 
 #[test]
@@ -267,6 +279,19 @@ fn a_header_with_more_spares_than_it_may_have_is_malformed() {
         SignedHeader::parse(&bytes).is_ok()
     };
     assert_eq!([0, 64, 65, 255].map(with_parity), [true, true, false, false]);
+}
+
+#[test]
+fn beyond_64_a_header_counts_parity_in_steps_of_8() {
+    for (parity, byte) in [(64, 0x40), (72, 0x41), (1024, 0xb8)] {
+        let fields = Header { geometry: geometry(128 << 20, parity), ..header().fields().clone() };
+        let mut bytes = fields.sign::<Ristretto>(&producer()).as_bytes().to_vec();
+        let read = SignedHeader::parse(&bytes).unwrap().fields().geometry;
+        assert_eq!((bytes[86], read.generations() - read.sources()), (byte, parity));
+        assert!(PROTOCOL.contains(&format!(" as `{byte:x}`")));
+        bytes[86] += 1;
+        assert_eq!(SignedHeader::parse(&bytes).is_ok(), parity < 1024);
+    }
 }
 
 #[test]

@@ -6,11 +6,13 @@ use std::time::Duration;
 use bytes::Buf;
 use rhizome_lab::hostile::LabBackend;
 use rhizome_mesh::Size;
-use rhizome_mesh::wire::{Advert, Advertised, Bundle, Feedback, Frame, Inventory, RankReport};
-use rhizome_mesh::{Header, Height, Manifest, PeerId};
+use rhizome_mesh::wire::{
+    Advert, Advertised, Bundle, Canvass, Feedback, Frame, Inventory, RankReport, Tallies, Tally,
+};
+use rhizome_mesh::{BlockHash, Header, Height, Manifest, MemberAddress, PeerId, Pin};
 
 use crate::frames::{self, Part};
-use crate::world::{HONEST, IDENTITIES, World, draft};
+use crate::world::{HONEST, IDENTITIES, ROSTER, World, draft, roster_of};
 
 /// So few that a script soon moves the floor.
 const RETAIN_BLOCKS: usize = 8;
@@ -97,10 +99,11 @@ impl<B: LabBackend> Script<'_, B> {
                 self.send(frame.to_vec(), flag);
             }
             8 => {
-                let frame = if argument & 1 == 0 {
-                    self.inventory()
-                } else {
-                    Frame::HeaderRequest(self.heights())
+                let frame = match argument {
+                    0xe0.. => self.tallies(),
+                    0xc0.. => self.canvass(argument & 1 == 0),
+                    _ if argument & 1 == 0 => self.inventory(),
+                    _ => Frame::HeaderRequest(self.heights()),
                 };
                 self.send(frame.to_vec(), flag);
             }
@@ -243,6 +246,56 @@ impl<B: LabBackend> Script<'_, B> {
             position: (held & 2 == 0).then_some(Height(u64::from(held) >> 2)),
             heights: heights.collect(),
         })
+    }
+
+    /// Makes the honest node the hostile one's sentry, since it passes on no canvass of a public member.
+    fn hide(&mut self) {
+        let (hostile, nowhere) = (HONEST + self.which, MemberAddress::default());
+        let mut members =
+            Vec::from_iter((0..ROSTER.len() as u32).map(|id| ROSTER.member(PeerId(id)).clone()));
+        members[hostile].address = nowhere.clone();
+        let pins = vec![Pin::of(&IDENTITIES[hostile], nowhere)];
+        let mesh = &mut self.world.nodes[self.node].mesh;
+        mesh.set_peers(self.world.now, &roster_of(members), pins).expect("a sound change");
+        self.world.overheard.get_or_insert_default();
+    }
+
+    fn canvass(&mut self, is_hidden: bool) -> Frame<'static> {
+        if is_hidden {
+            self.hide();
+        }
+        let (stamp, hops, max_age) = (0, self.byte(), self.age());
+        Frame::Canvass(Canvass { stamp, hops, max_age, heights: self.heights() })
+    }
+
+    /// Has the stamp of the last canvass that was overheard, since a made-up one is ignored.
+    fn tallies(&mut self) -> Frame<'static> {
+        let mut heard = self.world.overheard.iter().flatten().rev();
+        let stamp = heard.find_map(|(from, frame)| match Frame::parse(frame) {
+            Ok(Frame::Canvass(canvass)) if *from == self.node => Some(canvass.stamp),
+            _ => None,
+        });
+        let (post, is_settled) = (self.world.nodes[self.node].mesh.post(), self.byte() & 1 == 0);
+        let tallies = self.heights().into_iter().map(|height| self.tally(height)).collect();
+        Frame::Tallies(Tallies { stamp: stamp.unwrap_or(0), post, is_settled, tallies })
+    }
+
+    fn tally(&mut self, height: Height) -> Tally {
+        let (bits, age) = (self.byte(), self.age());
+        let candidates = Vec::from_iter((0..bits & 3).map(|_| self.hash()));
+        let (is_final, held) = (bits & 7 == 5, (bits & 8 != 0).then(|| self.hash()));
+        Tally { height, candidates, age, is_final, held }
+    }
+
+    /// That of a block, or one that no block has.
+    fn hash(&mut self) -> BlockHash {
+        let byte = self.byte() % 8;
+        let block = self.world.blocks.get(usize::from(byte));
+        block.map_or([byte; 32].into(), |(header, _)| header.fields().hash)
+    }
+
+    fn age(&mut self) -> Duration {
+        Duration::from_micros(u64::from(u32::MAX) >> (self.byte() % 40))
     }
 
     /// Up to seven, newest first.
