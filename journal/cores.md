@@ -1,6 +1,6 @@
 # Several cores when the load needs them
 
-**A relay on four cores carries twice what it did, 161 to 185 MB/s for 82 to 94. The aim of 500 is missed.** On this processor `cut-off` itself holds a chain below 350.
+**A relay on four cores carries twice what it did, 161 to 185 MB/s for 82 to 94, and 187 to 217 when it is kept full. The aim of 500 is missed.** On this processor `cut-off` itself holds a chain below 350.
 
 All figures are from real processes on a shared host.
 
@@ -54,6 +54,18 @@ Step 2 shortened the queue, and its gain in rate is within the noise. The parts 
 At the target load a relay's CPU is no higher. In devnets of 12 nodes side by side, as development builds, step 1 took 0.96, 0.99 and 0.96 of the CPU of a build from shortly before it.
 The p99 was 699, 671 and 629 ms, against 666, 692 and 630.
 
+## With the chain kept full
+
+The script had waited for each publish's answer before the next upload. On a busy host that took 59 ms, so only two blocks were on their way, and the 141 MB/s were the script's. It now uploads the next block at once. The node is the same.
+
+| Ten blocks on their way | MB/s | The relay's ms a block | Of which the packet thread |
+|---|---|---|---|
+| One relay, 8 s | 217, 217 | 83, 82 | 30, 31 |
+| One relay, 20 s, later | 187, 199, 197 | 97, 90 in the first two | 36, 34 |
+| Two relays, 10 s | 89, [a missed block](bugs/fast-line-outruns-a-slow-node.md), 73 | | |
+
+Two relays had three cores each, and both ends and the script shared two. So the last node had no spare cores, and that row measures the ends. A chain with four cores for every node has not been measured.
+
 ## What is left
 
 The relay uses 2.2 of its four cores. These bounds lie ahead, by the costs above:
@@ -61,7 +73,7 @@ The relay uses 2.2 of its four cores. These bounds lie ahead, by the costs above
 | Bound | MB/s |
 |---|--:|
 | The packet thread's 34 ms a block | 250 |
-| The rate that the uplink's search found in these runs, 2.4 Gbit/s | about 250 |
+| The rate that the uplink's search found in these runs, 2.4 Gbit/s. [A faster search does harm](large-blocks.md#what-we-dropped). | about 250 |
 | Four cores, at 100 ms a block | 335 |
 | One parent's checks | 350 |
 
@@ -72,5 +84,3 @@ Not built:
 - **No restore while the sources' decodes are under way.** At this load parity overtakes about six source generations a block, and a restore takes 5 ms.
 
 Our first chain stayed at 200 Mbit/s, because its relays were followers. A follower's reports never move an uplink's limit, so the script now makes them hidden members.
-
-The only run with two real relays carried 67 MB/s. Each had three cores, both ends shared two, and the producer found only 1.3 Gbit/s.

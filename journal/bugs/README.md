@@ -17,6 +17,7 @@ These are the open and partly fixed bugs, worst first. None loses a block or den
 | What you see | What to do |
 |---|---|
 | Above about ten blocks a second, [a far node that was away for nearly the whole window](v05-fast-chain-outruns-catch-up.md) gets a `gap` for the oldest blocks. | Raise `retain_blocks` by the blocks of 3 s. |
+| On a line of several Gbit/s, [a node with too little CPU for the load](fast-line-outruns-a-slow-node.md) may lack a block until the load ends, or until the window has passed it. | Give it four cores, and raise `retain_blocks`. |
 | Behind a single sentry, [8 MiB blocks can be late](lone-sentry-falls-behind.md), mostly if they come more often than every 2 s. | Give a hidden producer more sentries. |
 | A hidden member [gets a block late if all its sentries restart within 1.5 s](restarted-sentry-is-noticed-late.md). | Restart them 2 s apart. |
 | A node whose round trips all take over a second [gets no blocks](no-link-at-a-round-trip-of-a-second.md), and says that it is not ready. | Give it a better line. |

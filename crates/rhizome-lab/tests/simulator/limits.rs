@@ -4,7 +4,7 @@
 //! promise, and stops panicking only when the bug is gone. Then it loses its `should_panic`.
 
 use rhizome_lab::check;
-use rhizome_lab::record::QueueId;
+use rhizome_lab::record::{Fact, QueueId};
 use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::{Arithmetic, Edition, fault_mix};
 
@@ -42,6 +42,28 @@ fn a_tcp_flow_on_the_producers_line_does_not_wear_its_rate_down() {
 fn a_bbr_flow_on_the_producers_line_makes_no_block_late() {
     let beside = scenario(include_str!("../../../../scenarios/profiles/beside-bbr.toml"));
     assert_never_broken("on-time", on_seeds_up_to(6, beside));
+}
+
+/// See `journal/bugs/fast-line-outruns-a-slow-node.md`.
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "was overtaken")]
+fn a_node_that_is_too_slow_for_its_line_leaves_no_block_behind() {
+    let mut overload = scenario(
+        "nodes = 2\nblocks = 90\nwarmup_s = 6\nmbit = 10000\nspare_cores = true\nlinks = { loss = 0, jitter_ms = 0 }
+         group = [{ among = 'all', city = 'Paris' }, { among = 'node:1', cores = 1 }]",
+    );
+    // The last block keeps the run going until the backlog is gone.
+    overload.block_intervals_s = [vec![0.03; 88], vec![55.0]].concat();
+    for overload in on_seeds_up_to(16, overload) {
+        let mut newest = 0;
+        for record in play(&overload, Arithmetic::Hollow, 1).records {
+            if let Fact::Delivered { node: 1, height, .. } = record.fact {
+                assert!(newest < height + 16, "block {height} was overtaken by block {newest}");
+                newest = newest.max(height);
+            }
+        }
+    }
 }
 
 /// See `journal/bugs/bbr-flow-starves-a-producer.md`.
