@@ -81,3 +81,36 @@ Among 300 crowded simulated nodes, seeds 4701 to 4705 had 1,341, 1,379, 1,407, 1
 
 Half the machines can still say what 100 could not. Do 0.3.0's storms at the producer show among 1,500 nodes, and are they gone in 0.4.0? Is 0.4.0 on time there,
 and how fast does its p99 grow with the mesh? Do the promises hold through kills, pauses and a partition? The machines are of the same kinds and shares, and both builds run in turns.
+
+**The p99 is under 1.5 s, but `on-time` breaks in every run, and 0.4.0 takes 0.93 of 0.3.0's time.** 1,499 real nodes ran on 500 machines, 31 of them hostile, with 45 blocks a run.
+The rows are in the order of the runs, and the first met cold memory. Each run had 66,060 deliveries.
+
+| Build | p50 | p99 | Max, ms | Over 1.5 s | Received / block | Most sent | Node's CPU, ms | Datagrams, out + in |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `113973e5` | 1,089 | 1,364 | 2,819 | 151 | 1.31 | 2.73 | 255 | 12,974 + 8,685 |
+| `9de79311` | 1,094 | 1,320 | 2,055 | 67 | 1.43 | 2.92 | 278 | 14,714 + 9,712 |
+| `113973e5` | 1,003 | 1,251 | 7,302 | 76 | 1.31 | 2.73 | 240 | 13,064 + 8,677 |
+| `9de79311` | 1,103 | 1,339 | 2,647 | 143 | 1.44 | 2.97 | 274 | 14,799 + 9,731 |
+| `113973e5` | 1,024 | 1,243 | 4,619 | 53 | 1.32 | 2.68 | 242 | 13,091 + 8,692 |
+| `9de79311` | 1,087 | 1,387 | 7,099 | 103 | 1.42 | 2.88 | 269 | 14,633 + 9,614 |
+
+- `on-time` is also judged for each node and continent, and `recovers` breaks with it. In the new build's runs 12, 6 and 6 nodes were late on four blocks or more. They sat on 5, 2 and 2 machines,
+  whose hosts took 9 to 41 % of their time, and whose sockets overflowed. In the first run Oceania and South America had a p99 of 1,535 and 1,562 ms. One run of `9de79311` also broke `cut-off`, by 27 ms.
+- **The old producer had no storm here either,** and the machines were 60 % busy, against 70 % in the run of 3,000. So these runs do not show that 0.4.0 cures that run.
+- From 298 to 1,499 nodes the median p99 grew from 1,182 to 1,251 ms, on other machines.
+- Peak memory was alike: 137 MiB at the median, and 253 to 268 at p99.
+
+### With faults
+
+A seventh run, of `113973e5`, had 55 blocks. A sixth of the nodes were killed, and a third of those lost their disks. A tenth were paused. Asia and Oceania were cut off for 12 to 30 s,
+since the cut and the cure each took up to 10 s to reach all machines. Then the producer was killed.
+
+`right-bytes`, `once`, `clean`, `cut-off`, `fair` and `catch-up` held, and all 55 blocks were confirmed. The slowest of 1,865 recoveries took 56.7 s.
+**`on-time` and `recovers` broke badly.** The p99 was 3.7 s, and 18 s in the two continents that had been cut off. The other three had 1,393 to 1,415 ms.
+For a block published 22 s after the cure, a tenth of the returning nodes still needed 5.8 s or more.
+
+## The question for 90 real nodes
+
+Returning nodes pull what they missed at their line's rate, which crowded machines cannot follow. The slowest finished a dozen blocks all in one second, after 15 s of nothing much.
+The simulator shows only a trace of this: on a fifth of a core, the worst block from 6 s after a cut of 22 s takes 1.8 s. It has no tunnel, and its nodes do not share a machine.
+Does a starved node recover sooner if it pulls less at once, lets unfinished live blocks go first, or serves others more slowly? Thirty machines in two regions should do.
