@@ -24,5 +24,5 @@ The other options were weighed by reasoning, and not built.
 - Nothing, unless a node that goes by its pins refuses a block at a height that a pin lists.
 - If most members hold that block, its pins ask their witnesses once. Otherwise they ask with each poll while the height is among the newest 64.
 - The first vote that lists such a height waits for a round trip to the pin, and one from there to the witnesses. With the poll's own, those must fit into about 2.7 s, or the node is unready for a moment.
-- All of a pin's askers share one ration. A hostile follower can slow the others' tallies, but not the pin's polls. Among many witnesses [that keeps the others unready](bugs/greedy-follower-delays-tallies.md).
+- All of a pin's askers share one ration, and [take turns](bugs/greedy-follower-delays-tallies.md). A hostile follower takes only its share of that, and does not slow the pin's polls.
 - A pin that invents a block costs a search of 5 s in each turn of the pins. After an equivocation the node can be unready for that long.

@@ -7,7 +7,7 @@
 //! Invariants:
 //! - A node that is not asked, and refuses no block, asks nothing.
 //! - A tally is never taken for younger than the answers on which it rests, so a circle of pins cannot renew one.
-//! - All askers share the answers and one ration of requests, in which the heights take turns.
+//! - All askers share the answers and one ration of requests, in which they take turns.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,8 +24,8 @@ use crate::survey::pause_after;
 
 /// The most heights that are kept for one asker. "Ready" speaks of two windows, in each of two votes.
 const MAX_FOR_ONE: usize = 4 * READY_WINDOW;
-/// The most heights in one round of requests.
-const ROUND: usize = 4 * Canvass::MAX_HEIGHTS;
+/// The most full requests for one member in a round. All but one must have been saved up, so that nobody waits for more.
+const ROUND: u32 = 4;
 /// The wait after a round, for each request that one member got. That is under a third of a member's ration.
 const PAUSE_PER_REQUEST: Duration = Duration::from_millis(70);
 /// Answers that are this much older than the latest majority's still count. Otherwise a fast member could make a
@@ -58,27 +58,58 @@ struct Question {
     /// Each member is asked once for each time that is wanted, however many have answered.
     is_asked: bool,
     is_answered: bool,
+    /// This node wants the tally for itself.
+    is_own: bool,
+}
+
+/// What one neighbour has asked about a height.
+#[derive(Default)]
+struct Asked {
+    at: Time,
+    /// How often, since the height was last in a round. The most asked goes first, so the turns that the neighbour
+    /// gives its own askers hold here too.
+    times: u32,
 }
 
 #[derive(Default)]
 pub(crate) struct Canvasses {
     questions: BTreeMap<Height, Question>,
-    /// The heights that each neighbour has asked about, and when it last did.
-    askers: BTreeMap<PeerId, BTreeMap<Height, Time>>,
+    /// The heights that each neighbour has asked about.
+    askers: BTreeMap<PeerId, BTreeMap<Height, Asked>>,
     /// The reports are those of pins.
     is_second_hand: bool,
     send_at: Time,
+    /// The ration is used up to this time.
+    spent_until: Time,
 }
 
 impl Canvasses {
     /// Asks for reports as of `since`, unless that has been done.
-    pub fn want(&mut self, now: Time, height: Height, (since, turn): (Time, Turn)) {
-        let new = || Question { queued_at: now, wanted: since, turn, ..Question::default() };
+    pub fn want(&mut self, now: Time, height: Height, wanted: (Time, Turn)) {
+        self.renew(now, height, wanted, wanted.0).is_own = true;
+    }
+
+    /// Asks for reports `as_of` a time, unless that has been done `since` an earlier one. An asker with too few hops
+    /// to reach the witnesses must not stand in for one that still waits.
+    fn renew(
+        &mut self,
+        now: Time,
+        height: Height,
+        (since, turn): (Time, Turn),
+        as_of: Time,
+    ) -> &mut Question {
+        let new = || Question { queued_at: now, wanted: as_of, turn, ..Question::default() };
         let question = self.questions.entry(height).or_insert_with(new);
+        let oldest = || question.reports.values().map(Report::as_of).min();
         if question.wanted < since {
-            (question.wanted, question.turn) = (since, turn);
-            (question.is_asked, question.is_answered) = (false, false);
+            if question.is_asked || question.turn.0 <= turn.0 {
+                question.turn = turn;
+            }
+            (question.wanted, question.is_asked, question.is_answered) = (as_of, false, false);
+        } else if self.is_second_hand && question.turn.0 < turn.0 && oldest() < Some(since) {
+            (question.turn, question.is_asked) = (turn, false);
         }
+        question
     }
 
     pub fn reports(&self, height: Height) -> impl Iterator<Item = (PeerId, &Report)> + Clone {
@@ -94,27 +125,32 @@ impl Canvasses {
             self.questions.clear();
         }
         self.askers.retain(|_, heights| {
-            heights.retain(|_, &mut asked_at| now - asked_at < STALE_AFTER);
+            heights.retain(|_, asked| now - asked.at < STALE_AFTER);
             !heights.is_empty()
         });
         self.questions.retain(|height, question| {
             let before = question.reports.len();
             question.reports.retain(|&member, report| polls.has_say(member, &report.post));
             question.is_answered &= question.reports.len() == before;
-            is_own(*height) || self.askers.values().any(|heights| heights.contains_key(height))
+            question.is_own = is_own(*height);
+            question.is_own || self.askers.values().any(|heights| heights.contains_key(height))
         });
     }
 
     /// The requests that are due. Each pin is asked until it has answered, since its tally excuses only its own votes.
     pub fn poll_round(&mut self, now: Time, polls: &Polls) -> Vec<(PeerId, Canvass)> {
-        if now < self.send_at {
+        if now < self.send_at.max(self.spent_until) || self.questions.is_empty() {
             return Vec::new();
         }
-        let mut open = Vec::from_iter(&mut self.questions);
-        open.retain_mut(|(_, question)| question.is_open(polls));
-        open.sort_by_key(|(_, question)| question.queued_at);
+        let pause = pause_after(polls.members().count()).max(PAUSE_PER_REQUEST);
+        let spent_until = self.spent_until.max(now - pause * (ROUND - 1));
+        let room = (0..ROUND).filter(|&saved| spent_until + pause * saved <= now).count();
         let mut due = BTreeMap::<(PeerId, u8), Vec<(Height, Time)>>::new();
-        for (&height, question) in open.into_iter().take(ROUND) {
+        for height in self.in_turn(polls).into_iter().take(room * Canvass::MAX_HEIGHTS) {
+            let Some(question) = self.questions.get_mut(&height) else { continue };
+            for asked in self.askers.values_mut().filter_map(|heights| heights.get_mut(&height)) {
+                asked.times = 0;
+            }
             (question.queued_at, question.is_asked) = (now, true);
             for member in polls.members().filter(|&member| question.awaits(member)) {
                 let hops = match question.turn {
@@ -139,9 +175,29 @@ impl Canvasses {
             }
         }
         if let Some(most) = requests.chunk_by(|one, next| one.0 == next.0).map(<[_]>::len).max() {
-            self.send_at = now + pause_after(requests.len()).max(PAUSE_PER_REQUEST * most as u32);
+            let cost = pause_after(requests.len()).max(PAUSE_PER_REQUEST * most as u32);
+            (self.send_at, self.spent_until) = (now + cost.min(pause), spent_until + cost);
         }
         requests
+    }
+
+    /// The open heights: the first of each asker and of this node, then the second of each, and so on.
+    fn in_turn(&mut self, polls: &Polls) -> Vec<Height> {
+        let mut open = Vec::from_iter(&mut self.questions);
+        open.retain_mut(|(_, question)| question.is_open(polls));
+        open.sort_by_key(|(_, question)| question.queued_at);
+        let own = Vec::from_iter((0..open.len()).filter(|&index| open[index].1.is_own));
+        let queues = self.askers.values().map(|asked| {
+            let times = |&index: &usize| asked.get(open[index].0).map(|asked| Reverse(asked.times));
+            let mut queue = Vec::from_iter((0..open.len()).filter(|index| times(index).is_some()));
+            queue.sort_by_cached_key(times);
+            queue
+        });
+        let mut turns =
+            Vec::from_iter(queues.chain([own]).flat_map(|queue| queue.into_iter().enumerate()));
+        turns.sort_unstable();
+        let (heights, mut seen) = (turns.iter().map(|&(_, index)| *open[index].0), BTreeSet::new());
+        heights.filter(|&height| seen.insert(height)).collect()
     }
 
     /// Takes in a member's answer. As with a poll's, one that has just started counts only for another that has.
@@ -165,15 +221,14 @@ impl Canvasses {
     pub fn take_up(&mut self, now: Time, from: PeerId, canvass: &Canvass) {
         for &height in canvass.heights.iter().filter(|_| canvass.hops > 1) {
             let asked = self.askers.entry(from).or_default();
-            asked.insert(height, now);
-            let oldest = asked.iter().map(|(&height, &asked_at)| (asked_at, height)).min();
+            let latest = asked.entry(height).or_default();
+            *latest = Asked { at: now, times: latest.times.saturating_add(1) };
+            let oldest = asked.iter().map(|(&height, asked)| (asked.at, height)).min();
             if let Some((_, oldest)) = oldest.filter(|_| asked.len() > MAX_FOR_ONE) {
                 asked.remove(&oldest);
             }
-            let question = self.questions.get(&height);
-            if question.is_none_or(|question| question.wanted < now - canvass.max_age) {
-                self.want(now, height, (now, (canvass.hops.min(MAX_HOPS) - 1, Some(from))));
-            }
+            let turn = (canvass.hops.min(MAX_HOPS) - 1, Some(from));
+            self.renew(now, height, (now - canvass.max_age, turn), now);
         }
     }
 
