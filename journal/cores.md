@@ -83,4 +83,4 @@ Not built:
 - **Mixing and sealing on workers**, which would take about a seventh off that thread. A link's packets must still leave in the order of their numbers.
 - **No restore while the sources' decodes are under way.** At this load parity overtakes about six source generations a block, and a restore takes 5 ms.
 
-Our first chain stayed at 200 Mbit/s, because its relays were followers. A follower's reports never move an uplink's limit, so the script now makes them hidden members.
+Our first chain stayed at 200 Mbit/s, because its relays were followers. A follower's reports [did not move an uplink's limit](bugs/followers-never-move-a-lone-members-rate.md), so the script now makes them hidden members.

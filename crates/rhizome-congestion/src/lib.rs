@@ -147,9 +147,14 @@ impl Congestion {
         self.downlink.join(now, slot, stats.inward.losses);
     }
 
-    /// Keeps a neighbour's reports from ever moving the uplink's limit.
+    /// Keeps a neighbour's reports from moving the uplink's limit, unless [all are heeded](Self::set_heeds_all).
     pub fn disregard(&mut self, slot: Slot) {
         self.uplink.disregard(slot);
+    }
+
+    /// Says whether the node can have no neighbours but disregarded ones. Its limit then concerns only those.
+    pub fn set_heeds_all(&mut self, heeds_all: bool) {
+        self.uplink.heeds_all = heeds_all;
     }
 
     pub fn leave(&mut self, slot: Slot) {

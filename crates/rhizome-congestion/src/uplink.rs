@@ -81,6 +81,8 @@ pub(super) struct UplinkControl {
     congested_until: Time,
     probe: Probe,
     links: Slots<OutboundLink>,
+    /// No link counts as disregarded.
+    pub heeds_all: bool,
     baselines: Baselines,
     /// Oldest first. Only the last may still grow.
     intervals: VecDeque<Interval>,
@@ -172,7 +174,7 @@ impl UplinkControl {
 
     /// The links whose feedback speaks for the uplink.
     fn witnesses(&self) -> impl Iterator<Item = (Slot, &OutboundLink)> + Clone {
-        self.links.iter().filter(|(_, link)| !link.is_disregarded)
+        self.links.iter().filter(|(_, link)| self.heeds_all || !link.is_disregarded)
     }
 
     fn are_most(&self, links: usize) -> bool {

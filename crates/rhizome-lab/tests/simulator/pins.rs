@@ -44,6 +44,30 @@ fn a_producers_followers_cost_the_members_little_whatever_they_are_like() {
     }
 }
 
+/// See `journal/bugs/followers-never-move-a-lone-members-rate.md`.
+#[test]
+fn a_sole_member_finds_its_rate_by_its_followers_and_floods_no_line() {
+    let slowest = |told: &str, mbit: u32| {
+        let scenario = scenario(&format!(
+            r#"nodes = 3
+            blocks = 6
+            mbit = {mbit}
+            told = "{told}"
+            links.loss = 0
+            cities = ["Frankfurt", "Amsterdam", "London"]
+            group = [{{ count = 2, standing = "follower", pins = 1, pins_among = "producers" }}]"#
+        ));
+        let run = play(&scenario, Arithmetic::Hollow, 2);
+        assert_held(&scenario, &run, &["polite"]);
+        run.trace.iter().map(|row| row.latency.unwrap_or(Duration::MAX)).max().expect("deliveries")
+    };
+    // A node starts at a ceiling of up to 400 Mbit/s, without a search.
+    for mbit in [100, 400, 1000] {
+        let (untold, told) = (slowest("nothing", mbit), slowest("caps", mbit.min(400)));
+        assert!(untold < told.mul_f32(1.15), "{mbit} Mbit/s: {untold:?} against {told:?}");
+    }
+}
+
 /// A hidden producer with one sentry and four slow followers, at 2.5 times the envelope's rate of blocks.
 fn behind_one_sentry() -> Scenario {
     scenario(

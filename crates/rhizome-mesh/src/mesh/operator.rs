@@ -123,6 +123,8 @@ impl<B: Backend> Mesh<B> {
         for peer in self.multicast.around.scores.cut_off_members(&self.multicast.config.roster) {
             self.ban(now, peer);
         }
+        let has_only_followers = self.multicast.config.possible_sources() == 0;
+        self.multicast.around.congestion.set_heeds_all(has_only_followers);
         self.bulletins.handle_roster(&self.multicast.config.roster);
         self.gate.handle_roster(&self.multicast.config.roster);
         let disowned = self.table.set_roster(now, &mut self.multicast);
