@@ -15,7 +15,9 @@ the claim. In draw 400397 the claim was true: a node that had restarted 0.4 s be
 The run of `whoever_takes_far_more_than_its_share_is_shed` and `a_polluter_that_moves_on_is_no_thirteenth_peer` once showed it too. It has ceased to by chance, and
 both tests now pass with no excuse. `no_hostile_neighbour_is_a_thirteenth_peer`, in `fuzz/seats.rs`, is expected to fail: a scripted neighbour claims the waiver.
 It used to play four polluters among 18 nodes, where 3 of 21 seeds showed the bug. At `2ce0388e` none of 64 did.
-The `framer`'s long run holds again, perhaps by chance. At `3c136249` a node of `partitions-and-pauses.toml` had 13 honest peers.
+The `framer`'s long run is played on 16 seeds again, after a time with only one. Seed 15 shows the bug, and `nor_does_a_framer_whose_victim_moves_to_a_full_holder` expects just that breach.
+There node 12 had tried a forged block for 50 s, and sought it by hash. It then linked to node 3, which had got the block from twelve others, and claimed the waiver 3 s later. A holder cannot tell whether it is the asker's last hope.
+At `3c136249` a node of `partitions-and-pauses.toml` had 13 honest peers.
 Its whole side lacked the block when a partition ended. It sought the block by hash, had completed nothing after a second, and waived the limit for a neighbour that lacked the block too.
 While one of its peers has offered the block, such a node now waits 2.5 s. Simulated, the file holds again.
 The fixes have `a_newcomer_gets_the_place_*` and `a_new_neighbour_is_no_thirteenth_*` in `fuzz/seats.rs`, and `showcase.toml` holds again.
