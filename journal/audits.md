@@ -11,7 +11,7 @@ It played `29bd2b0d`, and added `extremes.py` and promises 176 to 190. No story 
 
 | What it found | What is known |
 |---|---|
-| `storm`, with seed 786791888, gave 96 gaps for heights that the sole producer had skipped. Every node reported the skips from 1697 to 1719. | The producer restarted ten times, up to four nodes were away at once, and the host took 48 % of the CPU time. The manual allows such gaps while the producer is out of touch, or half of the witnesses lack the proof. We did not trace whether either was so. |
+| `storm`, with seed 786791888, gave 96 gaps for heights that the sole producer had skipped. Every node reported the skips from 1697 to 1719. | The producer restarted ten times, up to four nodes were away at once, and the host took 48 % of the CPU time. The manual allows such gaps while the producer is out of touch, or half of the witnesses lack the proof. It was [traced and fixed](bugs/storm-gives-needless-gaps.md) later. |
 | `faults` had a p99 of 2.0 s. | No other programme ran beside it. The cores were 56 % idle, but the host took 25 % of their time. The late blocks that it listed lie between heights 72 and 83. Whether the host caused that is not shown. |
 | In `faults` a node exchanged pieces with 13 peers, and a downlink dropped 10.1 %. | Not traced. |
 | `returns` and `islands` failed *caught_up*. | Nodes that were cut off said "ready" for up to 4.8 s. The check allows 2 s and the manual 5 s. |

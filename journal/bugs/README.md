@@ -114,7 +114,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (267)
+## Fixed (270)
 
 | Bug | Found by |
 |---|---|
@@ -174,8 +174,10 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A roster whose `first_height` is above confirmed blocks hides them](first-height-above-confirmed-blocks.md) | a tester of the operator's tools |
 | [A producer ringed by sinkholes could wait for ever to judge them](first-hops-that-were-never-judged.md) | `roots_that_claim_what_the_producer_has_not_sent_*`, on a build with [the ledger](../ledger.md) |
 | [A follower never hears of a block that its pin has as a rival](follower-never-hears-of-a-rival.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
+| [A member that has only followers stays at 200 Mbit/s](followers-never-move-a-lone-members-rate.md) | [a benchmark of several cores](../cores.md) |
 | [Two followers that pin each other poll without a pause](followers-renew-each-others-polls.md) | a test |
 | [`fsck` can bring back the note of an earlier clean stop](fsck-brings-back-a-clean-stop.md) | a tester |
+| [A hostile follower keeps another follower of its pin unready](greedy-follower-delays-tallies.md) | a review of [the tallies](../tallies.md) |
 | [H1. A peer that moves and keeps its name is not found for five minutes](h01-moved-sentry.md) | outside review |
 | [H2. A stalled reader of the log freezes the node](h02-stalled-log-freezes-the-node.md) | a tester of faults that other systems have had |
 | [H3. An https:// address sends the token in the clear](h03-https-address-leaks-the-token.md) | a tester of faults that other systems have had |
@@ -310,6 +312,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A mesh that is short of cores does not tell its publisher to wait](starved-mesh-never-says-busy.md) | a developer, once [the checker](k13-checker-passes-breaches.md) judged `stable` for cores |
 | [`status` of a new network blames lost links](status-blames-lost-links.md) | a tester of the operator's tools |
 | [`status` says "ready and healthy" while 201s have stopped](status-hides-absent-witnesses.md) | a tester who replaced validators |
+| [Heights that never had a block are gaps after a producer's restart, or beside one unprovable skip](storm-gives-needless-gaps.md) | the audit |
 | [T1. Two producers both get a 201 at one height](t01-two-producers-confirm-one-height.md) | a tester of the core |
 | [T2. Blocks of a standby, or a forgotten block, pass with no `gap`](t02-silent-gap-after-a-standby.md) | testers of the promises, the core and the clients |
 | [T3. Once a successor is announced, skipped heights are gaps and say `fetching`](t03-announced-key-gives-false-gaps.md) | testers of the core and the clients |

@@ -338,6 +338,57 @@ fn a_full_table_waits_for_them_while_a_fast_chain_goes_on() {
     assert_eq!(net.nodes[7].disk.gaps, []);
 }
 
+/// Loses a node's requests for names, so that it can prove nothing.
+fn lose_requests(net: &mut Net, node: usize) {
+    net.nodes[node].filter = Some(Box::new(|frame| !matches!(frame, Frame::NamesRequest(_))));
+}
+
+/// The table is full after 160 blocks. It then has no room for the first 20 for over 7 s, and for 60 more for under 3 s.
+#[test]
+fn a_skip_that_is_given_up_takes_no_younger_one_with_it() {
+    let mut net = Net::new(8, roster(members(8, 1), TURNS));
+    net.start_all();
+    lose_requests(&mut net, 7);
+    chain(&mut net, (1..360).step_by(2), 50, &[]);
+    net.run(4000);
+    chain(&mut net, (361..480).step_by(2), 50, &[]);
+    net.nodes[7].filter = None;
+    assert!(net.run_until(10_000, |net| net.nodes[7].disk.floor > 150));
+    assert_eq!(net.nodes[7].disk.gaps, Vec::from_iter((2..40).step_by(2).map(|at| (at, at))));
+}
+
+#[test]
+fn a_pause_does_not_use_up_the_wait_for_a_proof() {
+    let mut net = Net::new(8, roster(members(8, 1), TURNS));
+    net.start_all();
+    lose_requests(&mut net, 7);
+    chain(&mut net, (1..360).step_by(2), 50, &[]);
+    net.nodes[7].is_paused = true;
+    net.run(6000);
+    (net.nodes[7].is_paused, net.nodes[7].filter) = (false, None);
+    assert!(net.run_until(10_000, |net| net.nodes[7].disk.floor > 30));
+    assert_eq!(net.nodes[7].disk.gaps, []);
+}
+
+/// The witnesses' word on its last height lets a producer sign, and may come before their answers to its polls.
+#[test]
+fn a_producer_that_signs_before_it_is_ready_causes_only_the_gap_across_its_restart() {
+    let mut net = Net::new(8, roster(members(8, 1), TURNS));
+    net.start_all();
+    chain(&mut net, (1..20).step_by(2), 50, &[]);
+    net.stop(0);
+    net.start(0);
+    net.nodes[0].filter = Some(Box::new(|frame| !matches!(frame, Frame::Poll(_))));
+    net.run(2000);
+    assert!((21..100).step_by(2).all(|height| is_confirmed(&mut net, 0, height)));
+    assert!(!net.is_ready(0));
+    net.nodes[0].filter = None;
+    chain(&mut net, (101..500).step_by(2), 50, &[]);
+    net.run(5000);
+    assert!(net.nodes[7].disk.floor > 110);
+    assert_eq!(net.nodes[7].disk.gaps, [(20, 20)]);
+}
+
 #[test]
 fn a_node_proves_a_long_window_of_skips_again() {
     let mut net = Net::new(4, roster(members(4, 1), TURNS));

@@ -124,7 +124,7 @@ impl<B: Backend> Mesh<B> {
     /// While a producer is out of touch, its operator may give another key its place.
     pub(super) fn review_lapse(&mut self, now: Time) {
         if self.polls.is_stale(now) {
-            self.producer.handle_lapse();
+            self.producer.handle_lapse(now);
         }
     }
 

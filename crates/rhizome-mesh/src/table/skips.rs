@@ -10,16 +10,17 @@
 //! - The promise is the whole skip, unless a *waiver* says less. So a disk that loses [`Skips::encode`]'s bytes
 //!   refuses more receipts and reports more gaps, never fewer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use rhizome_link::Time;
+use rhizome_multicast::time::FROZEN_AFTER;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::Height;
 use rhizome_wire::spans::{self, Span, Spans};
 
-/// How long a full table waits for a proof before it reports a skip as a gap.
+/// How long a skip waits for its proof once the table has no room for its block. Then it is a gap.
 const WAIT: Duration = Duration::from_secs(5);
 /// The same while an absent witness may have the deciding proof. This outlasts a restart.
 const WAIT_FOR_ABSENT: Duration = Duration::from_secs(30);
@@ -50,7 +51,9 @@ pub(super) struct Skips {
     pruned: Spans,
     /// The block whose skip holds the watermark back.
     awaited: Option<Height>,
-    full_since: Option<Time>,
+    /// Since when the table has had no room for the blocks up to each height, lowest first. A freeze does not count.
+    surplus: VecDeque<(Height, Time)>,
+    ran_at: Time,
     /// A witness has the proof of an open skip, and another has not answered.
     pub awaits_absent: bool,
     /// Covers the heights that the floor has passed without a proof, since those were last taken.
@@ -123,16 +126,26 @@ impl Skips {
         self.awaited
     }
 
-    /// Records whether the table has more blocks than it may keep.
-    pub fn set_full(&mut self, now: Time, is_full: bool) {
-        self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
+    /// Records the highest of the blocks that the table has too many.
+    pub fn set_surplus(&mut self, now: Time, highest: Option<Height>) {
+        let idle = now - std::mem::replace(&mut self.ran_at, now);
+        if idle >= FROZEN_AFTER {
+            // A little does count, or a node that is always so slow would never prune.
+            self.surplus.iter_mut().for_each(|(_, since)| *since += idle - FROZEN_AFTER / 10);
+        }
+        match highest {
+            None => self.surplus.clear(),
+            Some(height) if self.surplus.back().is_some_and(|&(last, _)| height <= last) => {}
+            Some(height) => self.surplus.push_back((height, now)),
+        }
     }
 
     /// Whether the watermark waits for more proof of the skip below the block at a height.
     pub fn wait(&mut self, now: Time, height: Height) -> bool {
         self.awaited = Some(height);
         let wait = if self.awaits_absent { WAIT_FOR_ABSENT } else { WAIT };
-        self.full_since.is_none_or(|since| now - since < wait)
+        let surplus = self.surplus.iter().find(|&&(highest, _)| height <= highest);
+        surplus.is_none_or(|&(_, since)| now - since < wait)
     }
 
     /// Records that the floor has passed these heights, of which the witnesses may yet prove some.
@@ -158,6 +171,7 @@ impl Skips {
         self.pruned.extend(passed.map(|(height, proof)| proof.previous.plus(1)..=height.below()));
         self.waivers = self.waivers.split_off(&floor.plus(1));
         self.proofs = self.proofs.split_off(&floor.plus(1));
+        self.surplus.drain(..self.surplus.partition_point(|&(height, _)| height <= floor));
         self.awaited.take_if(|height| height.below() <= floor);
     }
 }
