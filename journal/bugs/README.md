@@ -114,7 +114,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (270)
+## Fixed (271)
 
 | Bug | Found by |
 |---|---|
@@ -147,6 +147,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [C20, P12. `fetching` lasts over 5 s on an island](c20-fetching-outlasts-the-holders.md) | outside review |
 | [C22. A new key does not cure a sole producer's wrong leap](c22-new-key-does-not-cure-a-leap.md) | outside review |
 | [A block that is cancelled on its way to the disk can be denied, or stand in for another](cancel-while-storing-hides-a-block.md) | a tester of the core |
+| [The checker blames a producer that guards a block from just before a cut](checker-blames-a-guard.md) | the fault mixes |
 | [The audit's `chores` raises a false alarm](chores-raises-a-false-alarm.md) | a tester |
 | [A compressed upload is signed as the block](compressed-upload-is-signed.md) | a tester |
 | [A cut around the witnesses' seats leaves nodes ready without a confirmed block](cut-around-the-seats.md) | [the audit](../../audit/README.md#results), simulated |

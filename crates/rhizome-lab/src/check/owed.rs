@@ -150,17 +150,21 @@ fn would_prune_an_unconfirmed_block(history: &History, height: u64, call: &Call)
         let node = history.nodes.get(&call.producer)?;
         node.delivered(height, node.disk_since(call.at)).filter(|&at| at <= call.at)
     };
-    let came_while_alone = |height, block: &Block| {
-        let since = |at| meetings(history, at).filter(|window| window.end <= call.at);
+    // Only a block's own producer gets its receipts. Another cannot tell whether it got out just before a cut.
+    let is_alone_since = |at: u64| {
+        is_alone(at..(at + SETTLED).min(call.at + 1))
+            && meetings(history, at).filter(|window| window.end <= call.at).all(is_alone)
+    };
+    let is_in_doubt = |height, block: &Block| {
         block.signed().all(|older| older.producer != call.producer)
-            && came_at(height).is_some_and(|at| is_alone(at..at + 1) && since(at).all(is_alone))
+            && came_at(height).is_some_and(is_alone_since)
     };
     // A block for an old turn also takes a place in a window that ends above it.
     let newest = history.blocks.keys().copied().rfind(|&height| came_at(height).is_some());
     let top = newest.map_or(height, |newest| newest.max(height));
     let mut leaving = history.blocks.range(..=top.saturating_sub(history.retain_blocks as u64));
     leaving.any(|(&height, block)| {
-        is_signed(block) && (is_unconfirmed(block) || came_while_alone(height, block))
+        is_signed(block) && (is_unconfirmed(block) || is_in_doubt(height, block))
     }) && is_alone(call.at.saturating_sub(SETTLED)..call.at + 1)
 }
 

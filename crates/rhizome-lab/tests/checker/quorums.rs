@@ -55,3 +55,22 @@ fn a_producer_may_refuse_for_an_unconfirmed_block_only_while_it_has_no_quorum() 
     // It guards the blocks of other producers on its side too.
     run(1, 2, 4..7).holds("on-time");
 }
+
+#[test]
+fn a_producer_may_refuse_for_anothers_block_only_if_that_came_within_4_s_of_losing_the_quorum() {
+    // Node 0's first block comes at 20.5 s, and is confirmed.
+    let run = |producer, kept, down: Range<NodeId>, at| {
+        let (size, hash, outcome) = (SIZE, hash(8), Outcome::Refused);
+        let refusal = Fact::Published { node: producer, height: 8, size, hash, outcome };
+        let run = Run::new(7, 8).retaining(kept).add(published(7) + 0.6, refusal);
+        down.fold(run, |run, node| run.kill(node, at))
+    };
+    run(1, 7, 4..7, 24.4).holds("on-time");
+    run(1, 7, 4..7, 24.6).breaks("on-time", "1900 ms");
+    // The block is its own, the window has room, the quorum stays, or it is back.
+    run(0, 7, 4..7, 24.4).breaks("on-time", "1900 ms");
+    run(1, 8, 4..7, 24.4).breaks("on-time", "1900 ms");
+    run(1, 7, 5..7, 24.4).breaks("on-time", "1900 ms");
+    let back = run(1, 7, 4..7, 24.4).add(28.0, Fact::Started { node: 4, disk: Disk::Intact });
+    back.breaks("on-time", "1900 ms");
+}

@@ -8,6 +8,7 @@ use rhizome_lab::check;
 use rhizome_lab::map::Map;
 use rhizome_lab::plan::Plan;
 use rhizome_lab::position::{PositionPlan, Source};
+use rhizome_lab::record::Fact;
 use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::{Arithmetic, Edition, fault_mix};
 
@@ -126,6 +127,15 @@ fn a_node_whose_neighbours_all_die_in_the_middle_of_a_block_gets_it_on_time() {
     let breaches: Vec<_> = [trusting, mix].into_iter().flat_map(breaches).collect();
     assert!(breaches.iter().all(|breach| breach.starts_with("on-time")), "{breaches:?}");
     assert_eq!(breaches, [""; 0], "a block was late");
+}
+
+/// See `journal/bugs/checker-blames-a-guard.md`.
+#[test]
+fn a_producer_that_guards_a_block_from_just_before_a_long_cut_breaks_no_promise_and_leaves_no_gap()
+{
+    let records = play(&fault_mix(Edition::Second, 84), Arithmetic::Full, 1).records;
+    assert!(!records.iter().any(|record| matches!(record.fact, Fact::Gap { .. })));
+    assert_eq!(check::judge(records).breaches(), [""; 0]);
 }
 
 #[test]
