@@ -4,6 +4,7 @@
 mod address;
 mod client;
 mod commands;
+mod heap;
 mod log;
 mod options;
 mod output;
@@ -12,10 +13,6 @@ mod systemd;
 use std::process::ExitCode;
 
 use clap::Parser;
-
-/// Pieces are made on one thread and freed on another, at which the system's allocator is slow.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Carries large signed blocks to every validator, over lossy links and past hostile peers.
 #[derive(Parser)]

@@ -16,14 +16,9 @@ use tracing::{error, info, warn};
 
 use crate::log::Log;
 use crate::options::{Options, switch};
-use crate::systemd;
+use crate::{heap, systemd};
 
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
-/// How long the allocator keeps freed memory. Given back between blocks, it costs 2,000 page faults
-/// for each.
-const KEEP_MEMORY_MS: std::ffi::c_long = 600_000;
-/// About what the heap grows by over the first few blocks of 8 MiB.
-const WARM_MIB: usize = 64;
 
 /// Run a node until SIGTERM or Ctrl-C. SIGHUP reloads the roster and the pins.
 ///
@@ -70,7 +65,7 @@ impl Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, KEEP_MEMORY_MS);
+    heap::set_up_for_node();
     // The usual soft limit is low only for programs that use `select`. If this fails, the API takes fewer connections.
     let files = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
@@ -88,13 +83,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(outcome.unwrap_or_else(|payload| panic::resume_unwind(payload)))
 }
 
-/// Touches the memory that the first blocks will need. On a new virtual machine a page's first use
-/// faults in the host too, which takes seven times as long.
-fn warm_heap(max_block_size: usize) {
-    let mib = (8 * max_block_size / (1 << 20)).min(WARM_MIB);
-    std::hint::black_box(vec![vec![1u8; 1 << 20]; mib]);
-}
-
 async fn serve(args: Args, log: Arc<Log>) -> anyhow::Result<ExitCode> {
     // A large roster takes a while to check. A reload that is asked for meanwhile follows the start.
     let hangup = signal(SignalKind::hangup())?;
@@ -106,13 +94,14 @@ async fn serve(args: Args, log: Arc<Log>) -> anyhow::Result<ExitCode> {
     let api = config.api.clone();
     config.trusted_producers().inspect(|warning| warn!("{warning}"));
     config.signer_warning().inspect(|warning| warn!("{warning}"));
-    warm_heap(config.roster.max_block_size());
+    heap::warm(config.roster.max_block_size());
     let node = args.start(config)?;
     let api = Api::bind(&api)
         .await
         .with_context(|| format!("cannot serve the API on {}", api.address))?
         .with_metrics(move |registry| log.register_metrics(registry));
     tokio::spawn(reload_on(hangup, node.clone()));
+    tokio::spawn(heap::give_back());
     tokio::spawn(systemd::report(node.clone()));
     let failed = tokio::select! {
         _ = terminate.recv() => false,
