@@ -33,6 +33,8 @@ pub enum Fact {
     Aimed { p99_ms: f64 },
     /// The p99 of the owed votes' time beyond their one-way delay should be at most this.
     VotesAimed { p99_ms: f64 },
+    /// Each publish call is a stream, whose last byte is ready this long after the call began.
+    Streamed { build_ms: f64 },
     /// A member of the roster. It runs from the beginning unless a record stops it.
     Node { node: NodeId, city: String, continent: String, role: Role },
     /// The roster has no address for a node, which is hidden or a follower. So it is nobody's witness.

@@ -30,6 +30,7 @@ mod recovers;
 mod right_bytes;
 mod stable;
 mod stake;
+mod streams;
 mod votes;
 mod watermark;
 mod witnesses;
@@ -109,6 +110,7 @@ pub fn judge(mut records: Vec<Record>) -> Report {
         blocks: history.blocks.len(),
         detail: detail::gather(&history, &owed, &latency_ms),
         latency_ms,
+        streams: streams::figures(&records, &owed),
         two_thirds_of_stake_ms: stake::two_thirds_ms(&history, &owed),
         slowest: slowest.map(|delivery| (delivery.height, delivery.node)),
         explained: None,

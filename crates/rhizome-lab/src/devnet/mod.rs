@@ -222,7 +222,12 @@ impl<'a> Devnet<'a> {
             let blocks: Vec<_> =
                 self.plan.blocks.iter().copied().filter(|block| block.producer == node).collect();
             if !blocks.is_empty() {
-                recorder.publish(api.clone(), blocks, self.plan.seed, self.start);
+                recorder.publish(
+                    api.clone().with_build(self.plan.build),
+                    blocks,
+                    self.plan.seed,
+                    self.start,
+                );
             }
             if self.plan.position.source.is_client() && self.plan.node(node).is_told_position {
                 let (plan, blocks, start) =

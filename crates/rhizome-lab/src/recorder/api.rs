@@ -11,9 +11,11 @@ use rhizome_trace::Trace;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use ureq::http::Response;
-use ureq::{Agent, Body, RequestBuilder};
+use ureq::typestate::WithBody;
+use ureq::{Agent, Body, RequestBuilder, SendBody};
 
-use crate::plan::PUBLISH_RETRY;
+use super::paced::Paced;
+use crate::plan::{BlockPlan, PUBLISH_RETRY};
 use crate::record::{Answer, Hash, Outcome};
 
 /// Longer than any promise allows, so that slowness is seen and judged, not cut short.
@@ -30,6 +32,8 @@ pub struct Api {
     own_token: Option<TokenFile>,
     /// The file that the node has named, if its data directory is not where its settings say.
     named_token: Arc<OnceLock<TokenFile>>,
+    /// The time over which each block is streamed, unless blocks are put whole.
+    build: Option<Duration>,
 }
 
 /// One event of the stream of deliveries.
@@ -71,12 +75,18 @@ impl Api {
             token,
             own_token: None,
             named_token: Arc::default(),
+            build: None,
         }
     }
 
     /// Says where the node keeps the token that it has made. Otherwise the first upload is sent twice, to find out.
     pub fn with_own_token(self, file: TokenFile) -> Self {
         Self { own_token: Some(file), ..self }
+    }
+
+    /// Streams each block over this time, if there is one.
+    pub fn with_build(self, build: Option<Duration>) -> Self {
+        Self { build, ..self }
     }
 
     /// What the node's flight recorder holds, if the node answers.
@@ -87,9 +97,16 @@ impl Api {
     }
 
     /// Publishes a block, and says how long to wait if another try could end differently.
-    pub(super) fn publish(&self, height: u64, bytes: &[u8]) -> (Outcome, Option<Duration>) {
+    pub(super) fn publish(&self, block: &BlockPlan, bytes: &[u8]) -> (Outcome, Option<Duration>) {
         let soon = Some(PUBLISH_RETRY);
-        match self.put(&format!("/v1/blocks/{height}"), bytes, BODY_PATIENCE) {
+        let path = format!("/v1/blocks/{}", block.height);
+        let response = match self.build {
+            Some(build) => self.put(&format!("{path}?stream=true"), BODY_PATIENCE, |request| {
+                request.send(SendBody::from_reader(&mut Paced::new(block, bytes, build)))
+            }),
+            None => self.put(&path, BODY_PATIENCE, |request| request.send(bytes)),
+        };
+        match response {
             Ok(mut response) => match response.status().as_u16() {
                 200 | 201 => (Outcome::Accepted, None),
                 // After any other 503 the block may have been signed, and may be delivered.
@@ -112,7 +129,8 @@ impl Api {
 
     /// Gives the node the position, if it is there to take it.
     pub(super) fn set_position(&self, height: u64) {
-        self.put("/v1/position", format!("{{\"height\": {height}}}").as_bytes(), PATIENCE).ok();
+        let body = format!("{{\"height\": {height}}}");
+        self.put("/v1/position", PATIENCE, |request| request.send(body.as_bytes())).ok();
     }
 
     /// Whether the node has this height on its disk.
@@ -233,10 +251,15 @@ impl Api {
             .call()
     }
 
-    fn put(&self, path: &str, body: &[u8], limit: Duration) -> Result<Response<Body>, ureq::Error> {
+    fn put(
+        &self,
+        path: &str,
+        limit: Duration,
+        send_body: impl Fn(RequestBuilder<WithBody>) -> Result<Response<Body>, ureq::Error>,
+    ) -> Result<Response<Body>, ureq::Error> {
         let send = || {
             let request = bearing(self.agent.put(self.url(path)), self.token_for_changes());
-            request.config().timeout_global(Some(limit)).build().send(body)
+            send_body(request.config().timeout_global(Some(limit)).build())
         };
         let mut response = send()?;
         if response.status() == 401
@@ -293,7 +316,11 @@ mod tests {
             let head = "HTTP/1.1 503 Busy\r\nRetry-After: 7\r\nContent-Length: 16\r\n\r\n";
             write!(stream, "{head}{{\"error\":\"busy\"}}").unwrap();
         });
-        assert_eq!(api.publish(1, b"block\n"), (Outcome::Refused, Some(Duration::from_secs(7))));
+        let block = BlockPlan { at: Duration::ZERO, height: 1, size: 6, producer: 0 };
+        assert_eq!(
+            api.publish(&block, b"block\n"),
+            (Outcome::Refused, Some(Duration::from_secs(7)))
+        );
         node.join().unwrap();
     }
 }

@@ -8,6 +8,7 @@ mod api;
 mod clock;
 mod follow;
 mod inspect;
+mod paced;
 mod publish;
 mod votes;
 

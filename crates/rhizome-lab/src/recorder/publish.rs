@@ -84,7 +84,7 @@ fn call(
         }
         under_way.insert((node, height), (Instant::now(), fact(Outcome::Unknown)));
     }
-    let (outcome, retry_after) = api.publish(height, &bytes);
+    let (outcome, retry_after) = api.publish(block, &bytes);
     let mut under_way = lock(&shared.calls_under_way);
     if let Some((began, _)) = under_way.remove(&(node, height)) {
         shared.note_at(began, fact(outcome));

@@ -26,6 +26,15 @@ const EXAMPLES: usize = 8;
 /// How many of the queues at nodes' own lines a report lists.
 const OWN_QUEUES_LISTED: usize = 4;
 
+/// What a run with `build_s` adds to its report.
+#[derive(Clone, Copy, Debug)]
+pub struct Streams {
+    /// From the start of a publish call to its last byte.
+    pub build_ms: f64,
+    /// From a block's last byte to its delivery.
+    pub after_last_byte_ms: Option<Spread>,
+}
+
 /// The outcome of a run. Figures are over honest nodes, and `None` where nothing was measured.
 #[derive(Clone, Debug)]
 pub struct Report {
@@ -39,6 +48,8 @@ pub struct Report {
     pub blocks: usize,
     /// From publish to delivery.
     pub latency_ms: Latency,
+    /// The figures of a run whose blocks were streamed.
+    pub streams: Option<Streams>,
     /// Over the blocks, the time until honest members with two thirds of all the stake had delivered.
     pub two_thirds_of_stake_ms: Option<Spread>,
     /// How the votes fared, if there were any.
@@ -333,7 +344,7 @@ impl Report {
                 "later_blocks": offered(queue.later_blocks),
             })
         });
-        json!({
+        let mut report = json!({
             "setting": self.setting,
             "nodes": self.nodes,
             "hostile": self.hostile,
@@ -361,7 +372,12 @@ impl Report {
             "reasons": reasons,
             "explanation": self.explanation_of_lateness(),
             "warnings": self.warnings,
-        })
+        });
+        if let Some(streams) = self.streams {
+            report["build_ms"] = json!(streams.build_ms);
+            report["after_last_byte_ms"] = spread(streams.after_last_byte_ms);
+        }
+        report
     }
 
     /// Prints the report and gives the exit code that goes with it: 0 if everything held, else 1.

@@ -37,6 +37,9 @@ impl Display for Report {
                 latency.by_block.len() - BLOCKS_LISTED
             )?;
         }
+        if let Some(streams) = self.streams {
+            row(f, "after the last byte", streams.after_last_byte_ms, 0)?;
+        }
         row(f, "to two thirds of the stake", self.two_thirds_of_stake_ms, 0)?;
         if let Some(votes) = self.votes {
             row(f, "votes beyond the delay, ms", votes.beyond_delay_ms, 0)?;

@@ -91,6 +91,8 @@ pub struct Scenario {
     pub block_sizes: Vec<usize>,
     /// The time from each block to the next. The list repeats.
     pub block_intervals_s: Vec<f64>,
+    /// If set, the client hands each block over evenly during this time, as a stream.
+    pub build_s: Option<f64>,
     /// The producer of each block, if they do not take turns. The list repeats.
     pub block_producers: Vec<NodeId>,
     /// The shape of the nodes' stakes; by default each has 1.
@@ -147,6 +149,7 @@ impl Default for Scenario {
             blocks: 10,
             block_sizes: vec![8 << 20],
             block_intervals_s: vec![2.0],
+            build_s: None,
             block_producers: Vec::new(),
             stakes: None,
             hostile: 0.0,

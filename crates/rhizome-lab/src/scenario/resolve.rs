@@ -50,6 +50,7 @@ impl Scenario {
             turn: (self.producers > 1 && self.block_producers.is_empty()).then_some(self.turn),
             position: self.position_plan()?,
             probes: self.probes,
+            build: self.build_time(&blocks)?,
             blocks,
             votes,
             conditions: checked(self.links)?
@@ -63,6 +64,25 @@ impl Scenario {
             map,
         };
         Ok(Plan { end: plan.end.max(backlog_ends(&plan) + BLOCK_WAIT / 2), ..plan })
+    }
+
+    fn build_time(&self, blocks: &[BlockPlan]) -> Result<Option<Duration>, ScenarioError> {
+        let Some(build_s) = self.build_s else { return Ok(None) };
+        let build = seconds("build_s", within("build_s", build_s, 0.001..=5.0)?)?;
+        let mut begun = vec![None; self.producers];
+        for block in blocks {
+            if let Some(last) = begun[block.producer as usize].replace(block.at)
+                && block.at - last < build
+            {
+                return Err(invalid(format!(
+                    "build_s is {build_s}, but a producer builds one block at a time, and block {} \
+                     is due {} s after its last",
+                    block.height,
+                    (block.at - last).as_secs_f64()
+                )));
+            }
+        }
+        Ok(Some(build))
     }
 
     fn position_plan(&self) -> Result<PositionPlan, ScenarioError> {

@@ -64,7 +64,7 @@ impl Client {
         self.signing = self.to_do.pop_first().map(|(_, block)| {
             consensus.lead(&block);
             let (bytes, hash) = world.block(&block);
-            let upload = Some((now + costs::upload(block.size), bytes));
+            let upload = Some((now + world.plan.build.unwrap_or(costs::upload(block.size)), bytes));
             Call { block, began: now, hash, upload }
         });
     }

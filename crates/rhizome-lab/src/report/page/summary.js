@@ -22,6 +22,8 @@ function drawHeadlines() {
     headline(ms(p99), `p99, against a deadline of ${ms(deadline)}`, style);
     if (ungraced !== p99) headline(ms(ungraced), "p99 without partition grace");
     headline(ms(p50), "median delivery");
+    const streamed = run.after_last_byte_ms;
+    if (streamed) headline(ms(streamed.p99), `p99 after the last byte of a ${ms(run.build_ms)} build`);
   }
   if (bound !== null) headline(ms(bound), "physical limit of the p99", "limit");
   const [received, cpu] = [run.received_ratio.p50, run.cpu_ms_per_block.p50];
