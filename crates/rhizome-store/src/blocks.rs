@@ -67,6 +67,16 @@ impl Draft {
 
     /// Makes the file begin with the bytes of these chunks and no others. A single one is in order.
     pub fn complete(&mut self, chunks: &[Bytes]) -> io::Result<()> {
+        if let [whole] = chunks
+            && !self.parts.is_empty()
+            && self.is_beginning_of(whole)
+        {
+            if self.len < whole.len() {
+                self.append([(self.len, &whole.slice(self.len..))])?;
+            }
+            self.parts = vec![(0, whole.clone())];
+            return Ok(());
+        }
         let offsets =
             chunks.iter().scan(0, |next, chunk| Some(std::mem::replace(next, *next + chunk.len())));
         let all: Vec<_> = offsets.zip(chunks).collect();
@@ -101,6 +111,16 @@ impl Draft {
         self.file.sync()?;
         self.early.finish()?;
         self.naming.finish()
+    }
+
+    /// Whether the file has the first bytes of `block` in order, and nothing else, as after a stream.
+    fn is_beginning_of(&self, block: &[u8]) -> bool {
+        let mut at = 0;
+        self.parts.iter().all(|(offset, part)| {
+            let there = block.get(at..at + part.len()).filter(|_| *offset == at);
+            at += part.len();
+            there.is_some_and(|there| ptr::eq(there, &**part) || there == part)
+        })
     }
 
     fn holds(&self, offset: usize, chunk: &[u8]) -> bool {

@@ -9,7 +9,7 @@ use rhizome_mesh::{
 };
 use tracing::error;
 
-use super::record::{Fact, Header, Record};
+use super::record::{Fact, Header, Record, Segment};
 use crate::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 
 /// At a block every two seconds, an hour of a relay's log and 40 minutes of a producer's.
@@ -32,6 +32,8 @@ pub struct Found {
     pub lost: Vec<Header>,
     /// Signed here and not yet delivered, with their bytes if those are intact.
     pub unfinished: Vec<(Header, Bytes)>,
+    /// The longest segment of each stream that has broken off.
+    pub segments: Vec<Segment>,
     pub neighbours: Vec<PublicKey>,
     pub rates: Rates,
     pub released: u64,

@@ -15,6 +15,7 @@
 //! bulletins                           what the keepers have last signed of the position
 //! skips                               which skipped heights are proven to have no block
 //! epoch                               the witnesses in office, as this node knows them
+//! segments                            what was signed of blocks whose streams have not ended
 //! disowned                            the last roster in force, and the blocks that it disowned
 //! members                             who was in that roster
 //! roster                              the last roster that a client gave
@@ -53,6 +54,7 @@ mod record;
 mod replay;
 mod reserve;
 mod rivals;
+mod segments;
 mod set_aside;
 mod side_files;
 mod spare_names;
@@ -87,8 +89,9 @@ use self::newest::Newest;
 pub use self::outline::Outline;
 pub use self::reading::{Condition, ReadError};
 use self::record::Record;
-pub use self::record::{Fact, Header, Label};
+pub use self::record::{Fact, Header, Label, Segment};
 use self::reserve::Reserve;
+use self::segments::Segments;
 pub use self::side_files::{EVIDENCE_PER_PRODUCER, Evidence};
 
 const BLOCKS: &str = "blocks";
@@ -118,7 +121,7 @@ pub enum OpenError {
 
 /// One node's durable state.
 ///
-/// Locks are taken in this order: a height's draft, `rival_files`, `commits` or `log`, `reserve`,
+/// Locks are taken in this order: a height's draft, `rival_files` or `segments`, `commits` or `log`, `reserve`,
 /// `ledger`, `unsound`.
 pub struct Store {
     disk: Arc<dyn Disk>,
@@ -134,6 +137,7 @@ pub struct Store {
     /// The heights whose files are not known to be [`Condition::Sound`].
     unsound: Mutex<BTreeMap<u64, Condition>>,
     rival_files: Mutex<BTreeSet<BlockName>>,
+    segments: Mutex<Segments>,
     /// The heights whose files may need removing once the floor has passed them.
     leftovers: Mutex<BTreeSet<u64>>,
     /// An append failed, so the log file may hold a record that the ledger does not. Until the log
@@ -196,6 +200,7 @@ impl Store {
             ledger: Mutex::new(ledger),
             unsound: Mutex::default(),
             rival_files: Mutex::default(),
+            segments: Mutex::default(),
             leftovers: Mutex::default(),
             log_in_doubt: AtomicBool::new(false),
             owes_given_position: AtomicBool::new(false),
@@ -205,7 +210,8 @@ impl Store {
         };
         let epoch = store.recover_epoch()?;
         let origin = store.log.lock().label().origin;
-        let found = Found { epoch, origin, ..store.take_stock()? };
+        let found =
+            Found { epoch, origin, segments: store.recover_segments(), ..store.take_stock()? };
         if let Err(error) = store.reserve.keep(&*store.disk) {
             warn!(%error, "cannot reserve space for the log; no block is stored until there is some");
         }

@@ -30,6 +30,15 @@ pub struct Header {
     pub signed: Bytes,
 }
 
+/// A signature on the first `len` bytes of a block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Segment {
+    pub height: u64,
+    pub len: usize,
+    /// The header as it was signed.
+    pub signed: Bytes,
+}
+
 /// Something that must not be forgotten.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fact {

@@ -3,6 +3,7 @@
 //! A node runs on without any of these files, and gives no wrong answer for that. One that is damaged or cannot be
 //! written is logged, and is among [`Store::file_errors`] until it has been written again.
 
+use std::fmt::Display;
 use std::io;
 use std::sync::atomic::Ordering;
 
@@ -158,7 +159,11 @@ impl Store {
         self.record_write(name, replaced.and_then(|()| self.disk.sync_dir("")))
     }
 
-    fn record_write(&self, name: &'static str, result: io::Result<()>) -> io::Result<()> {
+    pub(super) fn record_write(
+        &self,
+        name: &'static str,
+        result: io::Result<()>,
+    ) -> io::Result<()> {
         match &result {
             Ok(()) => drop(self.file_errors.lock().remove(name)),
             Err(error) => self.report(name, format!("cannot write the file `{name}`: {error}")),
@@ -174,6 +179,10 @@ impl Store {
         }
     }
 
+    pub(super) fn report_lacking(&self, name: &'static str, why: &dyn Display) {
+        self.report(name, format!("the node has started without the file `{name}`: {why}"));
+    }
+
     /// Gives the default for a file that is missing, cannot be read, or does not `parse`.
     fn read_side_file<T: Default>(
         &self,
@@ -187,7 +196,7 @@ impl Store {
             Ok(None) => "it is damaged".into(),
             Err(error) => error.to_string(),
         };
-        self.report(name, format!("the node has started without the file `{name}`: {why}"));
+        self.report_lacking(name, &why);
         T::default()
     }
 

@@ -22,6 +22,8 @@ mod retention;
 #[cfg(test)]
 mod rivals;
 #[cfg(test)]
+mod segments;
+#[cfg(test)]
 mod slow_disk;
 
 use std::io;

@@ -1,0 +1,129 @@
+//! The file `segments`: the longest beginning that this node has signed of each block that it has not finished.
+//!
+//! The file has its slots twice, in different pages, so that one bad sector loses nothing. Numbers are little-endian.
+//!
+//! ```text
+//! checksum 32 | height 8 | length of the beginning 4 | length of the header 2 | signed header | zeros
+//! ```
+//!
+//! Invariants:
+//! - A segment is synced here before it is sent.
+//! - A write goes to a slot that nothing relies on, so a loss of power may tear it. It takes one sync.
+//! - A segment counts until the ledger has a block at its height, or the floor has passed it.
+
+use std::collections::BTreeMap;
+use std::{io, slice};
+
+use bytes::{Buf, BufMut, Bytes};
+
+use super::record::{SLOT, Segment};
+use super::{Ledger, Store, Writable};
+
+const SEGMENTS: &str = "segments";
+const SLOTS: usize = 64;
+const COPY_LEN: usize = SLOTS * SLOT;
+
+#[derive(Default)]
+pub(super) struct Segments {
+    /// The longest segment of each height, with its slot.
+    longest: BTreeMap<u64, (usize, Segment)>,
+    /// Open only while the file is known to be durable, and to hold all of `longest`.
+    file: Option<Box<dyn Writable>>,
+}
+
+impl Ledger {
+    /// Whether a block could still be signed at this height, as far as the log knows.
+    pub fn is_unsigned(&self, height: u64) -> bool {
+        height > self.floor() && self.own(height).is_none()
+    }
+}
+
+impl Store {
+    /// Makes a segment that this node has signed durable. Only then may it be sent. After an error, a restart may find it.
+    pub fn sign_segment(&self, segment: &Segment) -> io::Result<()> {
+        let refusal = |why| Err(io::Error::new(io::ErrorKind::AlreadyExists, why));
+        let Segments { longest, file } = &mut *self.segments.lock();
+        longest.retain(|&height, _| self.ledger().is_unsigned(height));
+        let known = longest.get(&segment.height);
+        if !self.ledger().is_unsigned(segment.height)
+            || known.is_some_and(|(_, known)| known.len >= segment.len)
+        {
+            return refusal("as much of a block has been signed for this height before");
+        }
+        let is_free = |slot: &usize| longest.values().all(|(taken, _)| taken != slot);
+        // One slot stays free, so that a stream that has begun can go on.
+        let has_room = known.is_some() || longest.len() + 1 < SLOTS;
+        let Some(slot) = (0..SLOTS).find(is_free).filter(|_| has_room) else {
+            return refusal("too many streams have broken off at heights that are still open");
+        };
+        let record = segment.to_bytes(&self.owner)?;
+        let open = file.take().map_or_else(|| self.rewrite_segments(longest), Ok)?;
+        [0, COPY_LEN].iter().try_for_each(|copy| open.write_at(copy + slot * SLOT, &record))?;
+        open.sync()?;
+        *file = Some(open);
+        longest.insert(segment.height, (slot, segment.clone()));
+        Ok(())
+    }
+
+    /// After a kill or a failed sync, what can be read of the old file may not be durable.
+    fn rewrite_segments(
+        &self,
+        longest: &BTreeMap<u64, (usize, Segment)>,
+    ) -> io::Result<Box<dyn Writable>> {
+        let mut copy = vec![0; COPY_LEN];
+        for (slot, segment) in longest.values() {
+            copy[slot * SLOT..][..SLOT].copy_from_slice(&segment.to_bytes(&self.owner)?);
+        }
+        // An earlier release would ignore the file, so the log's label must shut that release out first.
+        self.make_room(&mut self.log.lock())?;
+        self.disk.replace(SEGMENTS, &copy.repeat(2))?;
+        self.record_write(SEGMENTS, self.disk.sync_dir(""))?;
+        self.disk.open(SEGMENTS)
+    }
+
+    /// The segments that still count, by height.
+    pub(super) fn recover_segments(&self) -> Vec<Segment> {
+        let read =
+            |start| self.disk.read_parts(SEGMENTS, slice::from_ref(&(start..start + COPY_LEN)));
+        let copies = [0, COPY_LEN].map(read);
+        if let [Err(error), Err(_)] = &copies
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            self.report_lacking(SEGMENTS, error);
+        }
+        let longest = &mut self.segments.lock().longest;
+        for (slot, bytes) in copies.iter().flatten().flat_map(|copy| copy.chunks(SLOT).enumerate())
+        {
+            if let Some(segment) = Segment::parse(bytes, &self.owner)
+                && self.ledger().is_unsigned(segment.height)
+                && longest.get(&segment.height).is_none_or(|(_, known)| known.len < segment.len)
+            {
+                longest.insert(segment.height, (slot, segment));
+            }
+        }
+        longest.values().map(|(_, segment)| segment.clone()).collect()
+    }
+}
+
+impl Segment {
+    fn to_bytes(&self, owner: &[u8; 32]) -> io::Result<Vec<u8>> {
+        let mut body = Vec::with_capacity(SLOT);
+        body.put_u64_le(self.height);
+        body.put_u32_le(self.len as u32);
+        body.put_u16_le(self.signed.len() as u16);
+        body.put_slice(&self.signed);
+        if body.len() > SLOT - 32 {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "the header is too long"));
+        }
+        body.resize(SLOT - 32, 0);
+        Ok([blake3::keyed_hash(owner, &body).as_bytes(), &body[..]].concat())
+    }
+
+    fn parse(slot: &[u8], owner: &[u8; 32]) -> Option<Segment> {
+        let (checksum, mut body) = slot.split_first_chunk::<32>()?;
+        (blake3::keyed_hash(owner, body) == *checksum).then_some(())?;
+        let (height, len) = (body.try_get_u64_le().ok()?, body.try_get_u32_le().ok()? as usize);
+        let header_len = body.try_get_u16_le().ok()?.into();
+        Some(Segment { height, len, signed: Bytes::copy_from_slice(body.get(..header_len)?) })
+    }
+}
