@@ -31,6 +31,7 @@
 #[cfg(feature = "http")]
 mod api;
 mod archive;
+mod beginning;
 mod chain;
 mod config;
 mod docket;
@@ -47,6 +48,7 @@ mod runtime;
 #[doc(hidden)]
 pub mod sans_io;
 mod signer;
+mod streaming;
 mod succession;
 mod token;
 mod votes;
@@ -56,6 +58,7 @@ pub use api::fuzz::check as fuzz_api;
 #[cfg(feature = "http")]
 pub use api::{Api, RETRY_AFTER};
 pub use archive::Wanted;
+pub use beginning::{Beginning, Early};
 pub use config::{ApiConfig, Config, Settings};
 pub use docket::{Question, QuestionId, Questions};
 pub use error::{BlockError, ConfigError, LiftError, ReloadError, StartError};
@@ -84,4 +87,5 @@ pub use signer::{KeySigner, RecordError, SignerRecord, SocketSigner};
 pub use store::tests::fuzz::check as fuzz_store;
 pub use store::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 pub use store::{Directory, Disk, OpenError, Opening, Writable, Written};
+pub use streaming::{Begun, BlockStream, StreamError};
 pub use token::{TokenFile, TokenHint};

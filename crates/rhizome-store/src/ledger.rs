@@ -138,6 +138,7 @@ impl Ledger {
             unfinished: unfinished
                 .filter_map(|(file, bytes)| Some((parse(&file)?, bytes)))
                 .collect(),
+            segments: found.segments.into_iter().map(|segment| segment.signed).collect(),
             cut_offs: self.cut_offs().cloned().collect(),
             neighbours: found.neighbours,
             rates: found.rates,

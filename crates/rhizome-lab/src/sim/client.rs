@@ -1,10 +1,11 @@
 //! The client beside a producer. It has the plan's blocks signed in order, each at its time even if
 //! earlier ones are not yet confirmed, and tries again when a call fails.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use rhizome_link::Time;
+use rhizome_node::sans_io::Part;
 use rhizome_node::{PublishError, RETRY_AFTER};
 
 use super::consensus::Consensus;
@@ -32,6 +33,8 @@ struct Call {
     hash: Hash,
     /// The bytes on their way to the node, and when they will be there.
     upload: Option<(Time, Bytes)>,
+    /// The same for the parts that come before, if the block is streamed.
+    parts: VecDeque<(Time, Part)>,
 }
 
 impl Client {
@@ -64,15 +67,27 @@ impl Client {
         self.signing = self.to_do.pop_first().map(|(_, block)| {
             consensus.lead(&block);
             let (bytes, hash) = world.block(&block);
-            let upload = Some((now + world.plan.build.unwrap_or(costs::upload(block.size)), bytes));
-            Call { block, began: now, hash, upload }
+            let parts = world.plan.build.into_iter().flat_map(|build| block.parts(build));
+            let parts = VecDeque::from_iter(parts.map(|(built, range)| {
+                (now + built + costs::upload(range.len()), world.part(&block, &bytes, range))
+            }));
+            let whole = parts.back().map_or_else(|| now + costs::upload(block.size), |last| last.0);
+            Call { block, began: now, hash, upload: Some((whole, bytes)), parts }
         });
     }
 
-    /// When the node will have the whole block.
+    /// When the node will next have more of the block.
     pub fn upload_due(&self) -> Time {
-        let upload = self.signing.as_ref().and_then(|call| call.upload.as_ref());
-        upload.map_or(Time::MAX, |(arrives, _)| *arrives)
+        let Some(call) = &self.signing else { return Time::MAX };
+        let whole = call.upload.as_ref().map_or(Time::MAX, |(arrives, _)| *arrives);
+        call.parts.front().map_or(whole, |(arrives, _)| *arrives)
+    }
+
+    /// The next part that has reached the node, with its block's height.
+    pub fn take_part(&mut self, now: Time) -> Option<(u64, Part)> {
+        let call = self.signing.as_mut()?;
+        let (_, part) = call.parts.pop_front_if(|(arrives, _)| *arrives <= now)?;
+        Some((call.block.height, part))
     }
 
     pub fn take_upload(&mut self, now: Time) -> Option<(BlockPlan, Hash, Bytes)> {

@@ -90,6 +90,11 @@ impl Disk {
                 self.threads[thread] = synced + self.sync;
                 self.unlogged.insert(synced, request);
             }
+            // It has a file of its own, so it needs no record.
+            Write::Segment(segment) => {
+                self.threads[thread] = self.transfer(now, thread, segment.signed.len()) + self.sync;
+                self.finishing.insert(self.threads[thread], request);
+            }
             Write::Deliver(block) | Write::Rival(block) => {
                 let written = self.written.remove(&block.header.height().0).unwrap_or(0);
                 let rest = block.header.block_len().saturating_sub(written);

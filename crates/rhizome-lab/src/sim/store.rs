@@ -9,7 +9,7 @@ use rhizome_mesh::{
     Block, BlockName, CutOff, Origin, PublicKey, Rates, Recovered, SignedHeader, Span,
 };
 use rhizome_node::Entry;
-use rhizome_node::sans_io::{self as node, Found, Header, Ledger, Note, Request, Write};
+use rhizome_node::sans_io::{self as node, Found, Header, Ledger, Note, Request, Segment, Write};
 
 use super::LabBackend;
 use super::world::World;
@@ -25,6 +25,8 @@ pub(super) struct Store {
     set_aside: Vec<BlockName>,
     /// The bytes of what is signed here and not yet delivered.
     signed: BTreeMap<u64, Bytes>,
+    /// The longest segment of each height that was streamed.
+    segments: BTreeMap<u64, Segment>,
     /// All that a client has read from the ledger, and its position there.
     log: Vec<Fact>,
     position: u64,
@@ -53,6 +55,7 @@ enum Health {
 #[expect(clippy::large_enum_variant, reason = "it is handled at once, and never stored")]
 pub(super) enum Report {
     Saved { height: u64, saved: bool },
+    SegmentSaved { height: u64, saved: bool },
     Stored { height: u64, stored: bool },
     RivalStored { name: BlockName, stored: bool },
     EpochSaved,
@@ -69,6 +72,7 @@ impl Store {
             blocks: BTreeMap::new(),
             set_aside: Vec::new(),
             signed: BTreeMap::new(),
+            segments: BTreeMap::new(),
             log: Vec::new(),
             position: 0,
             cut_offs: Vec::new(),
@@ -106,10 +110,12 @@ impl Store {
         let unfinished = self.ledger.unfinished().filter_map(with_bytes).collect();
         let (neighbours, rates) = (self.neighbours.clone(), self.rates);
         let (was_given_position, entered) = (self.was_given_position, self.entered.clone());
+        let counts = |segment: &&Segment| self.ledger.is_unsigned(segment.height);
         self.ledger.recover(Found {
             held,
             lost,
             unfinished,
+            segments: self.segments.values().filter(counts).cloned().collect(),
             neighbours,
             rates,
             released: self.released,
@@ -199,6 +205,11 @@ impl Store {
                     height: header.height().0,
                     saved: self.sign(&header, bytes),
                 });
+            }
+            Write::Segment(segment) => {
+                let (height, saved) = (segment.height, self.ledger.is_unsigned(segment.height));
+                self.segments.insert(height, segment);
+                return Some(Report::SegmentSaved { height, saved });
             }
             Write::Deliver(block) => {
                 let height = block.header.height();

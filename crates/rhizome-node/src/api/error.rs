@@ -9,7 +9,8 @@ use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
 
 use crate::{
-    BlockError, ConfigError, CursorError, FetchError, LiftError, PublishError, ReloadError, Stopped,
+    Begun, BlockError, ConfigError, CursorError, FetchError, LiftError, PublishError, ReloadError,
+    Stopped,
 };
 
 /// What the `Retry-After` of a 503 says.
@@ -33,6 +34,21 @@ impl Refusal {
             "content-type: application/json\r\ncache-control: no-store\r\nconnection: close";
         let len = body.len();
         format!("HTTP/1.1 {status}\r\n{headers}\r\nretry-after: {seconds}\r\ncontent-length: {len}\r\n\r\n{body}").into()
+    }
+
+    /// Adds what a stream has left signed at the height. `busy`, `not_ready` and `disk` promise that nothing is.
+    pub fn after(self, begun: Option<Begun>) -> Self {
+        let Some(begun) = begun else { return self };
+        let message = format!("{}; {begun}", self.body["message"].as_str().unwrap_or_default());
+        let refusal = match self.body["error"].as_str() {
+            Some("busy" | "not_ready" | "disk") => {
+                Self::new(StatusCode::SERVICE_UNAVAILABLE, "unfinished", message)
+            }
+            // The whole block may be signed.
+            Some("slow_disk" | "in_doubt" | "signer") => return self,
+            _ => self.with("message", message),
+        };
+        refusal.with("begun", json!(begun))
     }
 
     pub fn with(mut self, field: &str, value: impl Into<Value>) -> Self {

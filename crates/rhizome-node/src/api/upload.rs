@@ -28,6 +28,18 @@ impl Upload {
         body: Body,
         max: usize,
     ) -> Result<Option<Upload>, Refusal> {
+        Self::read_showing(rooms, headers, body, max, |_| {}).await
+    }
+
+    /// Like [`read`](Self::read). Whenever the body grows, `show` gets all of it so far, unless the request's headers may
+    /// yet have it refused.
+    pub async fn read_showing(
+        rooms: &Rooms,
+        headers: &HeaderMap,
+        body: Body,
+        max: usize,
+        show: impl FnMut(&[u8]),
+    ) -> Result<Option<Upload>, Refusal> {
         let announced =
             body.size_hint().exact().map_or(max, |len| len.try_into().unwrap_or(usize::MAX));
         // A client that asked before sending can be spared the upload. Any other would not see an
@@ -37,7 +49,8 @@ impl Upload {
         }
         let capacity = if announced > max { 0 } else { announced };
         let place = rooms.take(capacity).await.ok_or_else(busy)?;
-        let upload = timeout(UPLOAD_PATIENCE, receive(body, capacity));
+        let is_sound = check_plain(headers).is_ok() && !headers.contains_key(header::CONTENT_RANGE);
+        let upload = timeout(UPLOAD_PATIENCE, receive(body, capacity, is_sound.then_some(show)));
         let (bytes, room) = place.receive(upload).await.ok_or_else(busy)?;
         let Some(bytes) = bytes.map_err(|_| too_slow())?? else { return Ok(None) };
         check_plain(headers)?;
@@ -47,14 +60,21 @@ impl Upload {
 }
 
 /// Reads the whole body. `None` if it is longer than `capacity`.
-async fn receive(body: Body, capacity: usize) -> Result<Option<Vec<u8>>, Refusal> {
+async fn receive(
+    body: Body,
+    capacity: usize,
+    mut show: Option<impl FnMut(&[u8])>,
+) -> Result<Option<Vec<u8>>, Refusal> {
     let mut bytes = Some(Vec::with_capacity(capacity));
     let mut parts = body.into_data_stream();
     while let Some(part) = parts.next().await {
         let part =
             part.map_err(|error| Refusal::new(StatusCode::BAD_REQUEST, "bad_body", error))?;
         match &mut bytes {
-            Some(bytes) if bytes.len() + part.len() <= capacity => bytes.extend_from_slice(&part),
+            Some(bytes) if bytes.len() + part.len() <= capacity => {
+                bytes.extend_from_slice(&part);
+                show.iter_mut().for_each(|show| show(bytes));
+            }
             _ => bytes = None,
         }
     }

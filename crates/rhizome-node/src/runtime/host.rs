@@ -11,6 +11,7 @@ use rhizome_transport::{Holdings, Host, Mesh, Publish};
 use tokio::sync::{oneshot, watch};
 use tracing::warn;
 
+use super::beginnings::Beginnings;
 use super::checks::Checks;
 use super::denials::Denials;
 use super::lookups::Lookups;
@@ -18,7 +19,7 @@ use super::office::Stall;
 use super::own_copies::OwnCopies;
 use super::{Driver, Shared};
 use crate::chain::{Chain, Confirmation};
-use crate::sans_io::{Priority, Request, Requests, Write};
+use crate::sans_io::{Part, Priority, Request, Requests, StreamCall, Streams, Write};
 use crate::store::Store;
 use crate::{BlockError, NotReady, PublishError};
 
@@ -29,11 +30,13 @@ pub struct NodeHost {
     pub shared: Arc<Shared>,
     pub own_copies: OwnCopies,
     pub lookups: Lookups,
+    pub beginnings: Beginnings,
     /// Timers for callers, whose executor may have none. Each ends when its sender is dropped.
     alarms: Vec<(Time, oneshot::Sender<()>)>,
     checks: Checks,
     denials: Denials,
     requests: Requests,
+    streams: Streams,
     chain: Chain,
     stall: Stall,
     /// The callers who wait for copies, of as many heights as `chain` waits for.
@@ -48,10 +51,12 @@ impl NodeHost {
             shared,
             own_copies,
             lookups,
+            beginnings: Beginnings::default(),
             alarms,
             checks,
             denials,
             requests,
+            streams: Streams::default(),
             chain,
             stall,
             confirming,
@@ -66,6 +71,21 @@ impl NodeHost {
     pub fn confirm(driver: &mut Driver, name: BlockName) -> Verdict {
         driver.host.chain.confirm(driver.now(), &mut driver.mesh, name);
         driver.host.confirming.entry(name.height).or_default().subscribe()
+    }
+
+    /// See [`Streams::feed`].
+    pub fn feed(driver: &mut Driver, call: &StreamCall, part: Part) {
+        let (now, Driver { host, mesh, .. }) = (driver.now(), driver);
+        if let Some(request) = host.streams.feed(now, (mesh, &mut host.chain), call, part) {
+            host.submit(request);
+        }
+    }
+
+    /// See [`Streams::end`].
+    pub fn end_stream(driver: &mut Driver, id: u64) {
+        if let Some(request) = driver.host.streams.end(driver.now(), &mut driver.mesh, id) {
+            driver.host.submit(request);
+        }
     }
 
     /// See [`Chain::vouch`].
@@ -217,7 +237,8 @@ impl Host for NodeHost {
 
     fn handle_accepted(&mut self, height: Height, bytes: Bytes) {
         let len = bytes.len();
-        self.submit(Request::for_accepted(height.0, bytes, len));
+        let request = self.streams.handle_accepted(height, bytes, len);
+        self.submit(request);
     }
 
     fn handle_unsigned(&mut self, height: Height) {
@@ -227,6 +248,7 @@ impl Host for NodeHost {
 
     fn handle_timeout(&mut self, now: Time, mesh: &mut Mesh) {
         self.alarms.retain(|(at, alarm)| now < *at && !alarm.is_closed());
+        self.beginnings.handle_timeout(now, mesh);
         self.checks.handle_timeout(now, mesh, &self.shared);
         self.denials.handle_timeout(now, mesh);
         self.own_copies.handle_timeout(now, &self.shared);
@@ -239,7 +261,10 @@ impl Host for NodeHost {
     }
 
     fn poll_timeout(&self) -> Time {
-        self.chain.poll_timeout().min(self.denials.poll_timeout())
+        self.chain
+            .poll_timeout()
+            .min(self.denials.poll_timeout())
+            .min(self.beginnings.poll_timeout())
     }
 
     fn readiness(&self) -> Result<(), NotReady> {

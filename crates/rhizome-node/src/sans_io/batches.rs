@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 
-const MOST_BYTES: usize = 1 << 20;
+pub const MOST_BYTES: usize = 1 << 20;
 const FEWEST_CHUNKS: usize = 6;
 const MAX_BATCHES: usize = 16;
 
@@ -19,7 +19,7 @@ pub struct Batch {
 }
 
 impl Batch {
-    fn empty(height: u64) -> Batch {
+    pub fn empty(height: u64) -> Batch {
         Batch { height, chunks: Vec::new(), len: 0 }
     }
 }

@@ -3,13 +3,15 @@
 
 mod batches;
 mod requests;
+mod streams;
 
 use std::time::Duration;
 
 pub use self::batches::Batch;
 pub use self::requests::{Note, Priority, Request, Requests, Write};
+pub use self::streams::{Part, StreamCall, Streams};
 pub use crate::chain::{Chain, Confirmation, Records};
-pub use crate::store::{Fact, Found, Header, Ledger};
+pub use crate::store::{Fact, Found, Header, Ledger, Segment};
 
 /// After a start every block is read once, newest first, so that damage is repaired while neighbours
 /// still have the block. At this pace the default window takes under a minute, and a sixtieth of a core.

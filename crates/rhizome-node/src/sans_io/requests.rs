@@ -7,7 +7,7 @@ use rhizome_mesh::{
 use tracing::{debug, warn};
 
 use super::batches::{Batch, Batches};
-use crate::store::Evidence;
+use crate::store::{Evidence, Segment};
 
 /// Work for the disk.
 #[expect(clippy::large_enum_variant, reason = "nearly all requests are writes")]
@@ -39,6 +39,8 @@ pub enum Write {
         header: SignedHeader,
         bytes: Bytes,
     },
+    /// A beginning signed here, for [`Mesh::handle_segment_saved`](rhizome_mesh::Mesh::handle_segment_saved).
+    Segment(Segment),
     /// A verified block, for [`Mesh::handle_stored`](rhizome_mesh::Mesh::handle_stored).
     Deliver(Block),
     /// A verified block that came by hash, for
@@ -77,16 +79,6 @@ pub enum Note {
     Evidence(Evidence),
 }
 
-impl Request {
-    /// Writes the `len` bytes of a block while it is being hashed and signed.
-    pub fn for_accepted(height: u64, bytes: Bytes, len: usize) -> Request {
-        Request::Write(
-            Priority::Live,
-            Write::Ahead(Batch { height, chunks: vec![(0, bytes)], len }),
-        )
-    }
-}
-
 /// Turns events into requests. It holds the chunks that wait for their batch to fill.
 #[derive(Default)]
 pub struct Requests {
@@ -105,13 +97,17 @@ impl Requests {
         let (priority, write) = match event {
             Event::Load { name } => return Some(Request::Load { name }),
             Event::Message(_) => return None,
-            // This must follow the write of `Request::for_accepted`, and so has its priority.
+            // This must follow the write of `Streams::handle_accepted`, and so has its priority.
             Event::Overtaken { by } => (Live, Write::Discard { height: by.height.0 }),
             Event::Rival(block) => (CatchUp, Write::Rival(block)),
             Event::Disputed { height, hashes } => {
                 (Live, Write::Note(Note::Disputed { height: height.0, hashes }))
             }
             Event::Signed { header, bytes } => (Live, Write::Sign { header, bytes }),
+            Event::Segment(header) => {
+                let (len, signed) = (header.block_len(), Bytes::copy_from_slice(header.as_bytes()));
+                (Live, Write::Segment(Segment { height: header.height().0, len, signed }))
+            }
             Event::Chunk { height, offset, bytes, lacking, live } => {
                 let (len, lacking) = (chunk_len(&bytes), live.then_some(lacking));
                 let batch = self.batches.add(height.0, (offset, bytes), len, lacking)?;

@@ -1,7 +1,7 @@
 //! `rhizome publish`
 
-use std::fs;
-use std::io::{self, Write};
+use std::fs::File;
+use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -26,17 +26,26 @@ pub struct Args {
     /// ever be signed afterwards.
     #[arg(long, requires = "height")]
     leap: bool,
+    // This saves up to the time that the uplink needs for the block. It is off because a block that breaks off then binds
+    // its height to the bytes so far. Give it for a pipe from a program that is still building. See journal/streaming.md.
+    /// Sign and send the block's beginning while the rest is still being read. If the command fails, the height
+    /// is good only for a block that begins alike.
+    #[arg(long)]
+    stream: bool,
     #[command(flatten)]
     client: Client,
 }
 
-pub fn run(Args { file, height, leap, client }: Args) -> anyhow::Result<ExitCode> {
-    let mut bytes = Vec::new();
-    if file.as_os_str() == "-" {
-        io::copy(&mut io::stdin(), &mut bytes)?;
+pub fn run(Args { file, height, leap, stream, client }: Args) -> anyhow::Result<ExitCode> {
+    let unreadable = || format!("cannot read {}", file.display());
+    let mut source: Box<dyn Read> = if file.as_os_str() == "-" {
+        Box::new(io::stdin())
     } else {
-        bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
-    }
+        Box::new(File::open(&file).with_context(unreadable)?)
+    };
+    // A stream's first byte shows that the source can be read, and that the build has begun.
+    let (mut bytes, most) = (Vec::new(), if stream { 1 } else { u64::MAX });
+    source.by_ref().take(most).read_to_end(&mut bytes).with_context(unreadable)?;
     let is_guessed = height.is_none();
     let height = match height {
         Some(height) => height,
@@ -45,7 +54,12 @@ pub fn run(Args { file, height, leap, client }: Args) -> anyhow::Result<ExitCode
             status.newest_height.unwrap_or(0).saturating_add(1).max(status.first_height)
         }
     };
-    let answer = client.send(Method::PUT, &format!("/v1/blocks/{height}?leap={leap}"), &bytes);
+    let path = format!("/v1/blocks/{height}?leap={leap}");
+    let answer = if stream {
+        client.put_from(&format!("{path}&stream=true"), &mut bytes.chain(source))
+    } else {
+        client.send(Method::PUT, &path, &bytes)
+    };
     let answer = answer.map_err(|error| match error.downcast_ref::<Refusal>() {
         // The node may not have heard of the newest blocks, so the height may be taken.
         Some(refusal) if is_guessed && refusal.error == "not_ready" => {

@@ -40,6 +40,7 @@ mod python;
 mod roster_api;
 mod signer;
 mod stalled_log;
+mod streaming;
 mod succession;
 mod token;
 mod upgrade_to_epochs;

@@ -20,7 +20,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::bad_input::assert_refused;
 use crate::commands::text;
 use crate::membership::{laid_out, roster, start_with};
-use crate::network::{Network, Node, block, edit, eventually, rhizome};
+use crate::network::{Network, Node, block, edit, eventually, noise, rhizome};
+use crate::streaming::{Upload, assert_clean};
 
 struct Running(Child);
 
@@ -307,4 +308,15 @@ fn no_kill_of_the_node_or_the_signer_gets_two_blocks_signed_for_a_height() {
     let signed = tap.signed.lock().unwrap();
     assert_eq!(signed.iter().find(|(_, hashes)| hashes.len() > 1), None);
     assert!(tap.conflicts.load(SeqCst) >= 29, "each new node has asked for a second block");
+}
+
+#[test]
+fn a_stream_goes_whole_where_a_signer_signs_and_so_a_broken_one_binds_nothing() {
+    let (network, _, home) = started(2, 1);
+    let (_signer, bytes) = (home.start("signer", &["1"]), noise(1, 2 << 20));
+    let _broken = Upload::begin(&network.nodes[0], 1, &noise(9, 8 << 20));
+    assert_eq!(Upload::begin(&network.nodes[0], 1, &bytes).finish(&[]).status, 201);
+    network.nodes[1].await_bytes(1, &bytes);
+    assert!(!network.nodes[0].path("segments").exists());
+    assert_clean(&network, &[1]);
 }

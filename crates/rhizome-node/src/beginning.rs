@@ -1,0 +1,163 @@
+//! Reading a streamed block before it is whole.
+//!
+//! Invariant: what a reader holds when it is told [`Early::Whole`] is a beginning of the delivered block.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use rhizome_mesh::Height;
+use tokio::sync::watch;
+
+use crate::{BlockError, BlockName, Node, Stopped};
+
+/// What a [`Beginning`] says next.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Early {
+    /// The next bytes of a beginning that the producer has signed. They are not on disk, and the block may never be finished.
+    Undelivered {
+        /// Their place in the block.
+        offset: usize,
+        /// The bytes.
+        bytes: Bytes,
+    },
+    /// Forget all the bytes so far.
+    Withdrawn,
+    /// The block is delivered, and begins with the bytes that were not withdrawn. [`Node::block`] has all of it.
+    Whole {
+        /// The block's height and hash.
+        name: BlockName,
+        /// Its length in bytes.
+        size: usize,
+    },
+}
+
+/// A block's verified beginning, as it arrives.
+pub struct Beginning {
+    node: Node,
+    height: u64,
+    newest: watch::Receiver<Option<rhizome_mesh::Beginning>>,
+    verified: Verified,
+}
+
+/// The bytes that have matched a signed hash.
+#[derive(Default)]
+struct Verified {
+    /// Within one of the mesh's attempts, chunks are only added.
+    attempt: u32,
+    chunks: usize,
+    hasher: blake3::Hasher,
+    unread: VecDeque<Early>,
+}
+
+impl Node {
+    /// Follows the block at a height while it is [streamed](Self::publish_stream), so that the caller can execute it before
+    /// it is delivered. Drop the reader if the consensus passes the height, which may never get a block.
+    pub async fn beginning(&self, height: u64) -> Result<Beginning, Stopped> {
+        let newest = self.ask(move |driver| driver.host.beginnings.watch(Height(height))).await?;
+        Ok(Beginning { node: self.clone(), height, newest, verified: Verified::default() })
+    }
+}
+
+impl Beginning {
+    /// Waits for news of the block. [`Early::Whole`] is the last, and further calls repeat it. Dropping the future loses nothing.
+    pub async fn next(&mut self) -> Result<Early, BlockError> {
+        loop {
+            if let Some(early) = self.verified.unread.pop_front() {
+                return Ok(early);
+            }
+            if self.node.0.shared.store.ledger().has_settled(self.height) {
+                return self.conclude().await;
+            }
+            // The packet thread must not wait for the hashing.
+            let newest = self.newest.borrow_and_update().clone();
+            if let Some(rhizome_mesh::Beginning { attempt, segment, chunks }) = newest {
+                self.verified.extend(attempt, &chunks, segment.hash().0);
+            }
+            if self.verified.unread.is_empty() {
+                tokio::select! {
+                    changed = self.newest.changed() => changed.map_err(|_| Stopped)?,
+                    delivered = self.node.delivered(self.height) => delivered?,
+                }
+            }
+        }
+    }
+
+    async fn conclude(&mut self) -> Result<Early, BlockError> {
+        if self.verified.chunks > 0
+            && !self.verified.begins(&self.node.block_parts(self.height).await?)
+        {
+            self.verified = Verified::default();
+            return Ok(Early::Withdrawn);
+        }
+        let (name, size) = self.node.name_and_size(self.height)?;
+        Ok(Early::Whole { name, size })
+    }
+}
+
+impl Verified {
+    /// Takes in a beginning's chunks, if they have the hash that is signed for them.
+    fn extend(&mut self, attempt: u32, chunks: &[Bytes], signed: [u8; 32]) {
+        if attempt != self.attempt {
+            let unread = (self.chunks > 0).then_some(Early::Withdrawn).into_iter().collect();
+            *self = Verified { attempt, unread, ..Verified::default() };
+        }
+        let (new, mut hasher) =
+            (chunks.get(self.chunks..).unwrap_or_default(), self.hasher.clone());
+        let parts = Vec::from_iter(new.iter().map(|chunk| {
+            let offset = hasher.count() as usize;
+            hasher.update(chunk);
+            Early::Undelivered { offset, bytes: chunk.clone() }
+        }));
+        if hasher.finalize() == signed {
+            (self.chunks, self.hasher) = (self.chunks + new.len(), hasher);
+            self.unread.extend(parts);
+        }
+    }
+
+    fn begins(&self, block: &[Bytes]) -> bool {
+        let mut hasher = blake3::Hasher::new();
+        for part in block {
+            let lacking = (self.hasher.count() - hasher.count()) as usize;
+            hasher.update(&part[..part.len().min(lacking)]);
+        }
+        hasher.finalize() == self.hasher.finalize()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn extend(
+        verified: &mut Verified,
+        attempt: u32,
+        chunks: &[&'static str],
+        signed: &str,
+    ) -> Vec<Early> {
+        let chunks = Vec::from_iter(chunks.iter().map(|&chunk| Bytes::from(chunk)));
+        verified.extend(attempt, &chunks, blake3::hash(signed.as_bytes()).into());
+        verified.unread.drain(..).collect()
+    }
+
+    fn part(offset: usize, text: &'static str) -> Early {
+        Early::Undelivered { offset, bytes: text.into() }
+    }
+
+    #[test]
+    fn a_reader_gets_only_bytes_that_have_the_signed_hash() {
+        let verified = &mut Verified::default();
+        assert_eq!(extend(verified, 1, &["ab"], "ab"), [part(0, "ab")]);
+        assert_eq!(extend(verified, 1, &["ab", "cd"], "abXX"), []);
+        assert!(verified.begins(&["a".into(), "bXX".into()]));
+        assert_eq!(extend(verified, 1, &["ab", "cd", "e"], "abcde"), [part(2, "cd"), part(4, "e")]);
+        assert!(!verified.begins(&["abXXe".into()]) && !verified.begins(&["abcd".into()]));
+    }
+
+    #[test]
+    fn two_streams_are_never_spliced() {
+        let verified = &mut Verified::default();
+        extend(verified, 1, &["ab"], "ab");
+        assert_eq!(extend(verified, 2, &["XX", "cd"], "abcd"), [Early::Withdrawn]);
+        assert_eq!(extend(verified, 3, &["YY"], "YY"), [part(0, "YY")]);
+    }
+}
