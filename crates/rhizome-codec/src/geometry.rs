@@ -34,6 +34,7 @@ pub struct Geometry {
     block_len: usize,
     width: usize,
     parity: usize,
+    is_streamed: bool,
 }
 
 impl Geometry {
@@ -45,7 +46,7 @@ impl Geometry {
         if !(1..=MAX_WIDTH).contains(&width) {
             return Err(GeometryError::Width(width));
         }
-        Ok(Self { block_len, width, parity: 0 })
+        Ok(Self { block_len, width, parity: 0, is_streamed: false })
     }
 
     /// Adds parity generations. Each source generation then gives up one piece, to leave room in
@@ -66,6 +67,11 @@ impl Geometry {
     pub fn with_parity_byte(self, byte: u8) -> Result<Self, GeometryError> {
         let byte = usize::from(byte);
         self.with_parity(byte.min(MAX_PARITY) + byte.saturating_sub(MAX_PARITY) * PARITY_STEP)
+    }
+
+    /// Leaves room for parity even if there is none. So a block's first bytes are cut alike, whatever follows them.
+    pub fn streamed(self) -> Self {
+        Self { is_streamed: true, ..self }
     }
 
     /// The most parity generations that a block of this length and width may have.
@@ -125,8 +131,9 @@ impl Geometry {
     }
 
     /// The bytes in every source generation but the last.
-    pub(crate) fn source_len(&self) -> usize {
-        (GENERATION_PIECES - usize::from(self.parity > 0)) * piece_capacity(self.width)
+    pub fn source_len(&self) -> usize {
+        (GENERATION_PIECES - usize::from(self.parity > 0 || self.is_streamed))
+            * piece_capacity(self.width)
     }
 
     /// The bytes in a parity generation: as many whole runs of the code as a generation can hold.

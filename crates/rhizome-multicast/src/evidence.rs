@@ -49,6 +49,16 @@ pub enum EvidenceError {
     FalseSignature,
 }
 
+/// Whether one block could bear out both headers, as far as that shows without its bytes.
+fn may_be_of_one_block(first: &SignedHeader, second: &SignedHeader) -> bool {
+    match (first.is_segment(), second.is_segment()) {
+        (false, false) => first.hash() == second.hash(),
+        (true, true) => first.hash() == second.hash() || first.block_len() != second.block_len(),
+        (true, false) => first.block_len() < second.block_len(),
+        (false, true) => second.block_len() < first.block_len(),
+    }
+}
+
 impl Equivocation {
     /// Checks that a member of the roster has signed these two headers, for two different blocks at one
     /// height of the roster's network.
@@ -75,7 +85,7 @@ impl Equivocation {
     }
 
     /// What two headers prove, if their networks and signatures hold.
-    pub(crate) fn claimed_by(
+    pub fn claimed_by(
         first: &SignedHeader,
         second: &SignedHeader,
     ) -> Result<Equivocation, EvidenceError> {
@@ -84,7 +94,7 @@ impl Equivocation {
             Err(EvidenceError::TwoProducers)
         } else if height != second.height() {
             Err(EvidenceError::TwoHeights)
-        } else if first.hash() == second.hash() {
+        } else if may_be_of_one_block(first, second) {
             Err(EvidenceError::SameBlock)
         } else {
             Ok(Equivocation { producer, height, hashes: [first.hash(), second.hash()] })

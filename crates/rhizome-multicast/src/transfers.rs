@@ -79,10 +79,18 @@ impl<B: Backend> Transfers<B> {
 
     /// The attempts at a block, which its producer may have signed under several headers.
     pub fn named(&self, name: BlockName) -> impl Iterator<Item = &Transfer<B>> + Clone {
-        self.at(name.height).filter(move |transfer| transfer.block().header().hash() == name.hash)
+        self.at(name.height).filter(move |transfer| {
+            transfer.block().header().hash() == name.hash && !transfer.block().is_growing()
+        })
     }
 
-    /// The attempt that a frame with this tag is about.
+    /// The attempt that a frame with this tag is about. The frame's sender may lack a stream's last header.
+    pub fn addressed(&self, height: Height, tag: Tag) -> Option<BlockId> {
+        let mut blocks = self.at(height).map(Transfer::block);
+        blocks.find(|block| block.header().answers_to(tag)).map(Assembly::id)
+    }
+
+    /// The attempt under the header with this tag.
     pub fn tagged(&self, height: Height, tag: Tag) -> Option<BlockId> {
         let mut blocks = self.at(height).map(Transfer::block);
         blocks.find(|block| block.header().tag() == tag).map(Assembly::id)

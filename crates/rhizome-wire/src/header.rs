@@ -15,11 +15,14 @@ use crate::wire::{Malformed, Tag, take};
 /// signature.
 const BODY_BYTES: usize = 32 + 32 + 8 + 8 + 4 + 2 + 1 + 4 + 32 + 32 + 2;
 
-/// The flag in the width's field that says that the block's manifests come in groups. The next two bits are
-/// kept for blocks of several segments (`journal/segments.md`), and make the width malformed.
+/// The flag in the width's field that says that the block's manifests come in groups.
 const HAS_GROUPS: u16 = 0x8000;
 /// The flag in the same field that says that the header names a signer.
 const HAS_SIGNER: u16 = 0x1000;
+/// The flag that says that the header names a [`Stream`].
+const IS_STREAMED: u16 = 0x2000;
+/// The flag of [`Stream::is_open`].
+const IS_OPEN: u16 = 0x4000;
 
 /// A block's header, before signing.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,6 +51,22 @@ pub struct Header {
     /// Up to [`MAX_NOTE`](Self::MAX_NOTE) bytes for the hosts' judges, such as a proof
     /// that the producer has been elected.
     pub note: Bytes,
+    /// Set if the block began to leave before its last byte was there.
+    pub stream: Option<Stream>,
+}
+
+/// What ties the headers of a streamed block together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stream {
+    /// Drawn for each try. Whoever chooses a block's bytes cannot predict what its manifests are bound to.
+    pub nonce: [u8; 8],
+    /// More follows, so the header is a *segment*. Its length and hash are those of the block's first bytes.
+    pub is_open: bool,
+}
+
+impl Stream {
+    /// A stream's manifests are signed in groups of this many generations, and a segment ends with a group.
+    pub const GROUP: usize = 8;
 }
 
 /// A producer whose trees another one borrows.
@@ -64,10 +83,23 @@ impl Header {
     pub const MAX_NOTE: usize = 128;
 
     /// Whether the note fits. A header with both a hub and a signer has 32 bytes less for it, so that no header outgrows
-    /// a record of a node's log.
+    /// a record of a node's log. A stream's nonce takes room too.
     pub fn has_room_for_note(&self) -> bool {
-        let has_both = self.hub.is_some() && self.signer.is_some();
-        self.note.len() + if has_both { 32 } else { 0 } <= Self::MAX_NOTE
+        let keys = usize::from(self.hub.is_some()) + usize::from(self.signer.is_some());
+        let beside = 32 * keys + self.stream.map_or(0, |stream| stream.nonce.len());
+        self.note.len() + beside.saturating_sub(32) <= Self::MAX_NOTE
+    }
+
+    /// Whether the header is of a block's first bytes only.
+    pub fn is_segment(&self) -> bool {
+        self.stream.is_some_and(|stream| stream.is_open)
+    }
+
+    /// What all headers of one stream share.
+    fn stream_digest(&self) -> Option<[u8; 32]> {
+        let (nonce, height) = (self.stream?.nonce, self.height.0.to_be_bytes());
+        let shared = [&self.network[..], &self.producer.0, &height, &self.generators, &nonce];
+        Some(blake3::derive_key("rhizome 1 stream", &shared.concat()))
     }
 
     /// The producer's id, unless the roster has none or the header is signed by a key that does not speak for the producer.
@@ -133,7 +165,8 @@ impl Header {
     pub fn with_signature(self, signature: &[u8; 64]) -> SignedHeader {
         let body = self.body();
         let (digest, bytes) = (digest(&body), [&body[..], signature].concat().into());
-        SignedHeader { fields: self, has_groups: true, digest, bytes }
+        let anchor = self.stream_digest().unwrap_or(digest);
+        SignedHeader { fields: self, has_groups: true, digest, anchor, bytes }
     }
 
     /// The message that is signed with Ed25519.
@@ -143,13 +176,16 @@ impl Header {
 
     /// Reads what [`body`](Self::body) wrote.
     pub fn parse(body: &[u8]) -> Result<Header, Malformed> {
-        let header = SignedHeader::parse(&[body, &[0; 64]].concat())?;
+        let header = SignedHeader::parse_any(&[body, &[0; 64]].concat())?;
         if header.has_groups { Ok(header.fields) } else { Err(Malformed) }
     }
 
     /// The header as it is sent, up to its signature.
     pub fn body(&self) -> Vec<u8> {
-        let flags = HAS_GROUPS | self.signer.map_or(0, |_| HAS_SIGNER);
+        let flags = HAS_GROUPS
+            | self.signer.map_or(0, |_| HAS_SIGNER)
+            | self.stream.map_or(0, |_| IS_STREAMED)
+            | if self.is_segment() { IS_OPEN } else { 0 };
         let mut bytes = Vec::with_capacity(BODY_BYTES + 64 + self.note.len());
         bytes.put_slice(&self.network);
         bytes.put_slice(&self.producer.0);
@@ -168,6 +204,9 @@ impl Header {
         if let Some(signer) = &self.signer {
             bytes.put_slice(&signer.0);
         }
+        if let Some(stream) = &self.stream {
+            bytes.put_slice(&stream.nonce);
+        }
         bytes.put_slice(&self.note);
         bytes
     }
@@ -176,10 +215,28 @@ impl Header {
 /// Also returns the header's flags.
 fn parse_geometry(rest: &mut &[u8]) -> Result<(Geometry, u16), Malformed> {
     let (len, width, parity) = (rest.try_get_u32()?, rest.try_get_u16()?, rest.try_get_u8()?);
-    let flags = width & (HAS_GROUPS | HAS_SIGNER);
+    let flags = width & (HAS_GROUPS | HAS_SIGNER | IS_STREAMED | IS_OPEN);
     let geometry = Geometry::new(len as usize, (width & !flags).into());
     let geometry = geometry.and_then(|geometry| geometry.with_parity_byte(parity));
-    Ok((geometry.map_err(|_| Malformed)?, flags))
+    let geometry = geometry.map_err(|_| Malformed)?;
+    Ok((if flags & IS_STREAMED == 0 { geometry } else { geometry.streamed() }, flags))
+}
+
+fn parse_stream(
+    rest: &mut &[u8],
+    geometry: Geometry,
+    flags: u16,
+) -> Result<Option<Stream>, Malformed> {
+    if flags & (IS_STREAMED | IS_OPEN) == 0 {
+        return Ok(None);
+    }
+    let is_open = flags & IS_OPEN != 0;
+    let can_grow = geometry.parity_count() == 0
+        && geometry.block_len().is_multiple_of(Stream::GROUP * geometry.source_len());
+    if !flags & (IS_STREAMED | HAS_GROUPS) != 0 || (is_open && !can_grow) {
+        return Err(Malformed);
+    }
+    Ok(Some(Stream { nonce: take(rest)?, is_open }))
 }
 
 fn parse_hub(rest: &mut &[u8]) -> Result<Option<Hub>, Malformed> {
@@ -197,12 +254,19 @@ pub struct SignedHeader {
     fields: Header,
     has_groups: bool,
     digest: [u8; 32],
+    anchor: [u8; 32],
     bytes: Bytes,
 }
 
 impl SignedHeader {
-    /// Reads a header without verifying its signature.
+    /// Reads a whole block's header without verifying its signature. A segment is malformed here, so that
+    /// nothing takes a block's beginning for a block.
     pub fn parse(bytes: &[u8]) -> Result<SignedHeader, Malformed> {
+        Some(Self::parse_any(bytes)?).filter(|header| !header.is_segment()).ok_or(Malformed)
+    }
+
+    /// Like [`parse`](Self::parse), for a [segment](Header::is_segment) too.
+    pub fn parse_any(bytes: &[u8]) -> Result<SignedHeader, Malformed> {
         let (body, _) = bytes.split_last_chunk::<64>().ok_or(Malformed)?;
         let mut rest = body;
         let (network, producer) = (take(&mut rest)?, take(&mut rest)?.into());
@@ -219,13 +283,21 @@ impl SignedHeader {
             hash: take(&mut rest)?.into(),
             hub: parse_hub(&mut rest)?,
             signer: (flags & HAS_SIGNER != 0).then(|| take(&mut rest)).transpose()?.map(PublicKey),
+            stream: parse_stream(&mut rest, geometry, flags)?,
             note: Bytes::copy_from_slice(rest),
         };
         if fields.previous >= fields.height || !fields.has_room_for_note() {
             return Err(Malformed);
         }
         let (digest, has_groups) = (digest(body), flags & HAS_GROUPS != 0);
-        Ok(SignedHeader { fields, has_groups, digest, bytes: Bytes::copy_from_slice(bytes) })
+        let anchor = fields.stream_digest().unwrap_or(digest);
+        Ok(SignedHeader {
+            fields,
+            has_groups,
+            digest,
+            anchor,
+            bytes: Bytes::copy_from_slice(bytes),
+        })
     }
 
     /// The producer that a header names, without the work of [parsing](Self::parse) it.
@@ -271,14 +343,38 @@ impl SignedHeader {
         BlockName { height: self.fields.height, hash: self.fields.hash }
     }
 
-    /// What the signature covers, and what manifests are bound to.
+    /// See [`Header::is_segment`].
+    pub fn is_segment(&self) -> bool {
+        self.fields.is_segment()
+    }
+
+    /// Whether this header is of the same stream as a segment, and reaches further.
+    pub fn continues(&self, earlier: &SignedHeader) -> bool {
+        earlier.is_segment()
+            && self.anchor == earlier.anchor
+            && self.fields.geometry.width() == earlier.fields.geometry.width()
+            && self.block_len() > earlier.block_len()
+    }
+
+    /// What manifests are bound to: the [digest](Self::digest), or what all headers of one stream share.
+    pub fn anchor(&self) -> &[u8; 32] {
+        &self.anchor
+    }
+
+    /// Whether a frame with this tag is about the header, or about the segments before it.
+    pub fn answers_to(&self, tag: Tag) -> bool {
+        self.digest.starts_with(&tag) || self.anchor.starts_with(&tag)
+    }
+
+    /// What the signature covers.
     pub fn digest(&self) -> &[u8; 32] {
         &self.digest
     }
 
-    /// The short name that frames use for this header.
+    /// The short name that frames use for this header. All segments of a stream have the same.
     pub fn tag(&self) -> Tag {
-        std::array::from_fn(|i| self.digest[i])
+        let name = if self.is_segment() { &self.anchor } else { &self.digest };
+        std::array::from_fn(|i| name[i])
     }
 
     /// The header as it is sent and stored.

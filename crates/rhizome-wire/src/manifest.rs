@@ -18,7 +18,7 @@ use rhizome_codec::Geometry;
 use rhizome_overlay::{Identity, Signatures};
 
 use self::tree::{Group, Tree};
-use crate::header::SignedHeader;
+use crate::header::{SignedHeader, Stream};
 use crate::wire::Binding;
 
 const SIGNATURE_BYTES: usize = 64;
@@ -56,6 +56,9 @@ impl Manifest {
     /// covers the signatures, and a block that is sent again must get the same parity.
     pub fn source_group(geometry: Geometry, source: usize) -> Range<usize> {
         let (start, len) = match source.checked_sub(Self::URGENT_GROUP) {
+            _ if geometry == geometry.streamed() => {
+                (source - source % Stream::GROUP, Stream::GROUP)
+            }
             Some(beyond) => (source - beyond % Self::MAX_GROUP, Self::MAX_GROUP),
             None => (0, Self::URGENT_GROUP),
         };
@@ -223,7 +226,7 @@ fn parse_place(
 fn digest(header: &SignedHeader, generation: usize, commitments: &[u8]) -> [u8; 32] {
     blake3::Hasher::new()
         .update(b"rhizome 1 manifest")
-        .update(header.digest())
+        .update(header.anchor())
         .update(&(generation as u16).to_be_bytes())
         .update(commitments)
         .finalize()

@@ -23,6 +23,13 @@ struct Holders {
     climbs_to: Option<Slot>,
 }
 
+impl Holders {
+    fn new(pieces: usize) -> Holders {
+        let (reports, requested_by, sent_to, climbs_to) = Default::default();
+        Holders { pieces, reports, requested_by, sent_to, climbs_to }
+    }
+}
+
 pub(crate) struct Availability {
     /// The neighbours that take part in the block.
     peers: SlotSet,
@@ -36,17 +43,13 @@ pub(crate) struct Availability {
     newest: PerSlot<Option<u64>>,
     /// How many generations each peer has complete.
     complete: PerSlot<usize>,
+    /// How many generations each peer's feedback has covered.
+    known: PerSlot<usize>,
 }
 
 impl Availability {
     pub fn new(geometry: Geometry) -> Availability {
-        let holders = |generation| Holders {
-            pieces: geometry.pieces(generation),
-            reports: PerSlot::default(),
-            requested_by: SlotSet::default(),
-            sent_to: SlotSet::default(),
-            climbs_to: None,
-        };
+        let holders = |generation| Holders::new(geometry.pieces(generation));
         Availability {
             peers: SlotSet::default(),
             expecting: SlotSet::default(),
@@ -55,7 +58,23 @@ impl Availability {
             sources: geometry.sources(),
             newest: PerSlot::default(),
             complete: PerSlot::default(),
+            known: PerSlot::default(),
         }
+    }
+
+    pub fn grow(&mut self, geometry: Geometry) {
+        let added = self.generations.len()..geometry.generations();
+        self.generations.extend(added.map(|generation| Holders::new(geometry.pieces(generation))));
+        self.sources = geometry.sources();
+    }
+
+    pub fn record_known(&mut self, slot: Slot, generations: usize) {
+        self.known[slot] = self.known[slot].max(generations);
+    }
+
+    /// Whether a peer's feedback has covered every generation, which shows that it has a stream's newest header.
+    pub fn knows_all(&self, slot: Slot) -> bool {
+        self.known[slot] >= self.generations.len()
     }
 
     pub fn peers(&self) -> SlotSet {
@@ -136,6 +155,7 @@ impl Availability {
         self.peers.remove(slot);
         self.stop_pushing(slot);
         self.offerers.remove(slot);
+        self.known[slot] = 0;
         (self.newest[slot], self.complete[slot]) = (None, 0);
         for holders in &mut self.generations {
             holders.reports[slot] = RankReport::default();

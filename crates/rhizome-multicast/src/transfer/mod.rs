@@ -20,6 +20,7 @@ mod availability;
 mod bystanders;
 mod download;
 mod feedback;
+mod growth;
 mod peer_set;
 mod seeding;
 mod spread;
@@ -285,19 +286,25 @@ impl<B: Backend> Transfer<B> {
         let expecting = self.peers().iter().filter(|&slot| is_new && is_settled(slot));
         self.availability.set_expecting(expecting.collect());
         self.download.feedback().hurry_all(now, Repeats::Twice);
+        self.subscribe(now, 0, around);
+    }
+
+    /// Applies this node's subscriptions and its peers' to the generations from `first` on.
+    fn subscribe(&mut self, now: Time, first: usize, around: &Neighbourhood) {
         if !self.assembly.is_own() {
-            self.download.subscribe(&View::new(now, &self.assembly, &self.availability, around));
+            self.download
+                .subscribe(&View::new(now, &self.assembly, &self.availability, around), first);
         } else if self.assembly.is_borrowing() {
-            (0..self.assembly.generations().len()).for_each(|index| self.climb(now, index, around));
+            (first..self.assembly.generations().len())
+                .for_each(|index| self.climb(now, index, around));
         }
         // A subscriber that has fallen silent may have restarted and found a full set of other
         // neighbours.
         let is_heard = |slot| around.neighbours.get(slot).is_some_and(|to| !to.is_silent(now));
         for slot in self.availability.expecting().iter().filter(|&slot| is_heard(slot)) {
-            for generation in 0..self.assembly.generations().len() {
+            for generation in first..self.assembly.generations().len() {
                 let view = self.view(now, around);
-                if !view.peers.has_answered(slot)
-                    && view.advertised(slot, generation).is_subscription()
+                if view.advertised(slot, generation).is_subscription()
                     && (!view.block.is_own()
                         || view.block.is_borrowing()
                         || view.is_first_hop(slot, generation))
@@ -319,8 +326,9 @@ impl<B: Backend> Transfer<B> {
     /// Records that a piece of a generation is arriving, whatever becomes of it.
     pub fn record_arrival(&mut self, generation: usize) {
         let block = &self.assembly;
-        self.is_ending |=
-            block.born().is_some() && generation + LAST_GENERATIONS >= block.sources();
+        self.is_ending |= block.born().is_some()
+            && !block.is_growing()
+            && generation + LAST_GENERATIONS >= block.sources();
     }
 
     pub fn record_refused_piece(&mut self) {
@@ -533,7 +541,10 @@ impl<B: Backend> Transfer<B> {
         around: &Neighbourhood,
     ) -> Option<Vec<(PeerId, Observation)>> {
         // Over a block that its producer has spoilt, honest peers ask twice and give up.
-        let born = self.assembly.born().filter(|_| !self.assembly.is_spoilt())?;
+        let born = self
+            .assembly
+            .born()
+            .filter(|_| !self.assembly.is_spoilt() && !self.assembly.is_growing())?;
         let view = View::new(now, &self.assembly, &self.availability, around);
         let mut observations = match &mut self.seeding {
             Some(seeding) => seeding.poll_conduct(&view),
@@ -599,17 +610,21 @@ impl<B: Backend> Transfer<B> {
         }
         if feedback.is_cancellation() {
             self.availability.stop_pushing(slot);
+            self.availability.record_known(slot, usize::MAX);
             for generation in 0..self.assembly.generations().len() {
                 self.handle_report(now, slot, generation, RankReport::default(), around);
             }
         }
+        self.availability.record_known(slot, feedback.generations().end);
         self.upload.acknowledge(slot, feedback.through, feedback.generations());
         if let Some(neighbour) = around.neighbours.get(slot) {
             let view = View::new(now, &self.assembly, &self.availability, around);
             self.upload.expire_flights(&view, slot, neighbour);
         }
         let mut awaits_verification = false;
-        for (generation, &report) in feedback.generations().zip(&feedback.reports) {
+        // The peer may have a later segment.
+        let known = feedback.generations().start..self.assembly.generations().len();
+        for (generation, &report) in known.zip(&feedback.reports) {
             let report = self.interpret(now, slot, generation, report, around);
             if self.availability.report(slot, generation) != report {
                 self.handle_report(now, slot, generation, report, around);
@@ -672,7 +687,8 @@ impl<B: Backend> Transfer<B> {
                     *report = report.requesting(true);
                 }
             }
-            let needs_header = !view.peers.has_answered(slot) && view.is_live();
+            let is_behind = block.header().fields().stream.is_some() && !view.peers.knows_all(slot);
+            let needs_header = (!view.peers.has_answered(slot) || is_behind) && view.is_live();
             if self.bystanders.poll(&view, slot, &reports, uplink.feedback_at(slot)) {
                 if needs_header {
                     let (age, header) = (block.announced_age(now), block.header().as_bytes());

@@ -131,6 +131,16 @@ impl Seeding {
         }
     }
 
+    /// Takes in a stream's further generations. `parity` is as in [`Self::new`].
+    pub fn grow(&mut self, geometry: Geometry, parity: usize) {
+        self.first_copies.resize(geometry.generations(), None);
+        self.claimed_early.resize(geometry.generations(), SlotSet::default());
+        self.unreceived.extend(self.sources..geometry.sources());
+        self.sources = geometry.sources();
+        self.enough = self.sources + parity.min(geometry.parity_count());
+        self.released = self.enough;
+    }
+
     /// How many generations, from the first, are to be sent.
     pub fn released(&self) -> usize {
         self.released

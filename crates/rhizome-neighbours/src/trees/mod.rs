@@ -193,7 +193,8 @@ impl Trees {
             }
         }
         let missing = (!self.forests.contains_key(&(root, size))).then_some(root);
-        let earned = (header.geometry.block_len() >= LARGE_BLOCK).then_some(producer);
+        let earned = (header.geometry.block_len() >= LARGE_BLOCK || header.stream.is_some())
+            .then_some(producer);
         let mut started = false;
         for id in missing.into_iter().chain(earned).map(|id| (id, size)) {
             let others =

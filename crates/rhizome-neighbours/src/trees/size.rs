@@ -36,7 +36,8 @@ impl Size {
     pub fn of(header: &Header) -> Size {
         let copies_ms = in_ms(seeding_time(header)) * MAX_ROOTS as f32;
         let is_quick = copies_ms * 3.0 <= f32::from(USUAL_TREE_DELAY_MS);
-        if header.geometry.sources() <= STRIPES && is_quick { Size::Small } else { Size::Large }
+        let is_short = header.geometry.sources() <= STRIPES && header.stream.is_none();
+        if is_short && is_quick { Size::Small } else { Size::Large }
     }
 
     pub(super) fn stripes(self) -> usize {

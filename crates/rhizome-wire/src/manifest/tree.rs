@@ -41,7 +41,7 @@ impl Group<'_> {
     pub fn digest(&self, root: Node) -> [u8; 32] {
         blake3::Hasher::new()
             .update(b"rhizome 1 group")
-            .update(self.header.digest())
+            .update(self.header.anchor())
             .update(&self.label(0))
             .update(&root)
             .finalize()
@@ -52,7 +52,7 @@ impl Group<'_> {
         let mut input = [0; 36];
         input[..4].copy_from_slice(&self.label(place));
         input[4..].copy_from_slice(pair.as_flattened());
-        leaf(blake3::keyed_hash(self.header.digest(), &input).as_bytes())
+        leaf(blake3::keyed_hash(self.header.anchor(), &input).as_bytes())
     }
 
     fn label(&self, place: usize) -> [u8; 4] {

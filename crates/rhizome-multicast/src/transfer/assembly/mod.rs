@@ -138,6 +138,23 @@ impl<B: Backend> Assembly<B> {
         }
     }
 
+    /// Goes on under a header that [continues](SignedHeader::continues) this one. Its generations cannot have left
+    /// before `not_before`, so the time for which the producer had nothing to send is taken off the block's age.
+    pub(super) fn grow(&mut self, now: Time, header: SignedHeader, not_before: Time) {
+        let (geometry, known) = (header.fields().geometry, self.generations.len());
+        let resumed = not_before - header.fields().pace * known as u32;
+        self.born = self.born.map(|born| born.max(resumed));
+        let added = (known..geometry.generations()).map(|index| Shape::of(geometry, index));
+        self.generations.extend(added.map(Generation::new));
+        self.reports.resize(geometry.generations(), RankReport::default());
+        (self.header, self.sources, self.progress_at) = (header, geometry.sources(), now);
+    }
+
+    /// Whether the newest header is a segment, so that more generations will follow.
+    pub fn is_growing(&self) -> bool {
+        self.header.is_segment()
+    }
+
     pub fn with_generators(self, generators: Bytes) -> Self {
         Assembly { generators, ..self }
     }
@@ -494,7 +511,7 @@ impl<B: Backend> Assembly<B> {
         &mut self,
         challenge: impl FnOnce(&Bytes) -> Challenge<B>,
     ) -> Option<Task<B>> {
-        if self.stage != Stage::Gathering || self.decoded < self.sources {
+        if self.stage != Stage::Gathering || self.decoded < self.sources || self.is_growing() {
             return None;
         }
         let (block, header) = (self.id, self.header.clone());

@@ -97,6 +97,11 @@ impl Download {
         }
     }
 
+    pub fn grow(&mut self, generations: usize) {
+        self.generations.resize(generations, Pending::default());
+        self.part = generations;
+    }
+
     pub fn set_part(&mut self, part: Range<usize>) {
         (self.first, self.part) = (part.start, part.len());
     }
@@ -170,9 +175,9 @@ impl Download {
         self.feedback.leave(slot);
     }
 
-    /// Expects each generation from its parent, which will push it unasked.
-    pub fn subscribe<B: Backend>(&mut self, view: &View<'_, B>) {
-        for generation in 0..self.generations.len() {
+    /// Expects each generation from `first` on from its parent, which will push it unasked.
+    pub fn subscribe<B: Backend>(&mut self, view: &View<'_, B>, first: usize) {
+        for generation in first..self.generations.len() {
             if let Some(sender) = parent(view, generation)
                 && !view.block.is_complete(generation)
             {

@@ -157,6 +157,10 @@ impl Upload {
         }
     }
 
+    pub fn grow(&mut self, generations: usize) {
+        self.generations.resize(generations, PerSlot::default());
+    }
+
     pub fn set_nearest(&mut self, is_nearest: bool) {
         self.is_nearest = is_nearest;
     }
