@@ -51,6 +51,7 @@ mod mesh;
 pub use epochs::{Epoch, saved_epoch};
 pub use judge::{Admission, Judge};
 pub use mesh::Mesh;
+pub use produce::{MAX_BEGUN, StreamId};
 pub use rhizome_codec::prepare_parity;
 pub use rhizome_link::{Offer, PeerId, Time};
 pub use rhizome_multicast::allowance::Allowance;
@@ -58,7 +59,8 @@ pub use rhizome_multicast::backend;
 pub use rhizome_multicast::backend::{Backend, Ristretto};
 pub use rhizome_multicast::config::{Config, ConfigError, Tuning};
 pub use rhizome_multicast::event::{
-    Block, CutOff, Event, Fetched, MAX_EPOCH_LEN, Message, NoBlock, Origin, Rates, Recovered,
+    Beginning, Block, CutOff, Event, Fetched, MAX_EPOCH_LEN, Message, NoBlock, Origin, Rates,
+    Recovered,
 };
 pub use rhizome_multicast::evidence::{Equivocation, EvidenceError};
 pub use rhizome_multicast::job::{Done, Job, Unsigned, Work};
@@ -76,7 +78,7 @@ pub use rhizome_overlay::{
     RosterError, Schedule, SignerKey, SlotClock, Standing, SuccessionError, Votes, WithoutPosition,
     WitnessSet,
 };
-pub use rhizome_wire::header::{Header, Hub, SignedHeader};
+pub use rhizome_wire::header::{Header, Hub, SignedHeader, Stream};
 pub use rhizome_wire::manifest::Manifest;
 pub use rhizome_wire::names::{BlockHash, BlockName, Height};
 pub use rhizome_wire::spans::Span;

@@ -305,6 +305,7 @@ fn the_real_check_of_evidence_agrees_with_the_model_on_blocks_of_one_segment() {
             generators: [0; 32],
             hash: BlockHash::of(&bytes),
             hub: None,
+            stream: None,
             signer: None,
             note: Default::default(),
         };

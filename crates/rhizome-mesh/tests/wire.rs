@@ -34,6 +34,7 @@ fn header() -> SignedHeader {
         generators: [3; 32],
         hash: [4; 32].into(),
         hub: None,
+        stream: None,
         signer: None,
         note: Default::default(),
     };

@@ -78,6 +78,17 @@ impl Block {
     }
 }
 
+/// The first bytes of a block that is still being built. The block may never be finished.
+#[derive(Clone, Debug)]
+pub struct Beginning {
+    /// While this stays the same at a height, each beginning has the chunks of the last.
+    pub attempt: u32,
+    /// What the producer signed about these bytes.
+    pub segment: SignedHeader,
+    /// The bytes. Compare their hash with the segment's before using them.
+    pub chunks: Vec<Bytes>,
+}
+
 /// How a call to `Mesh::fetch` ended.
 #[derive(Clone, Debug)]
 pub struct Fetched {
@@ -138,6 +149,8 @@ pub struct Recovered {
     pub origin: Origin,
     /// Blocks that this node signed but has not delivered to itself.
     pub unfinished: Vec<(SignedHeader, Bytes)>,
+    /// The last [`Event::Segment`] of each height above the floor that has no block of this node's.
+    pub segments: Vec<Bytes>,
     /// Peers that stay cut off.
     pub cut_offs: Vec<CutOff>,
     /// The keys of the last neighbours.
@@ -175,9 +188,14 @@ pub enum Event {
         /// The whole block.
         bytes: Bytes,
     },
-    /// A block that was to be published is dropped unseen, since the host has got another at its height.
+    /// This node signed the beginning of a block. Sync the header in place of that height's last, then call
+    /// `handle_segment_saved`. Nothing that it covers is sent before that. Keep it until the height is pruned or
+    /// its [`Event::Signed`] is saved.
+    Segment(SignedHeader),
+    /// A block that was to be published is dropped unseen, since the host has got another at its height, or
+    /// this node has signed a beginning there that the block lacks.
     Overtaken {
-        /// The other block.
+        /// The other block, or the beginning.
         by: BlockName,
     },
     /// A generation decoded. The block's hash does not cover it yet, but writing it now keeps the

@@ -67,7 +67,7 @@ impl Equivocation {
         signed: &[impl AsRef<[u8]>; 2],
     ) -> Result<Equivocation, EvidenceError> {
         let parse = |index: usize| {
-            SignedHeader::parse(signed[index].as_ref()).map_err(|_| EvidenceError::Malformed)
+            SignedHeader::parse_any(signed[index].as_ref()).map_err(|_| EvidenceError::Malformed)
         };
         let headers = [parse(0)?, parse(1)?];
         let claim = Equivocation::claimed_by(&headers[0], &headers[1])?;

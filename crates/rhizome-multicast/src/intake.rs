@@ -28,6 +28,8 @@ use crate::verify::{Refusal, Unverified, Verifier};
 
 /// With no more than this many generations to come, every batch is on the critical path.
 const ENDGAME: usize = 8;
+/// The disk is told to expect so many generations beyond a stream's newest segment.
+const UNSIGNED_GENERATIONS: usize = 256;
 
 /// What became of a piece or a manifest.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -137,6 +139,7 @@ impl<B: Backend> Intake<B> {
                     );
                 }
                 let transfer = id.and_then(|id| transfers.find_mut(id));
+                let transfer = transfer.filter(|transfer| !transfer.block().awaits(generation));
                 (
                     head.height,
                     transfer.map(|transfer| {
@@ -146,15 +149,17 @@ impl<B: Backend> Intake<B> {
             }
             Frame::Manifest { height, tag, generation, manifest } => {
                 let listing = listing(height);
-                let is_listed =
-                    matches!(listing, Listing::Listed { tag: listed, .. } if listed == tag);
                 // A second manifest for a generation is of interest only as the first sign of a dispute.
                 let as_evidence = matches!(listing, Listing::Listed { is_disputed: false, .. });
-                let transfer = transfers.tagged(height, tag).and_then(|id| transfers.find_mut(id));
+                let transfer =
+                    transfers.addressed(height, tag).and_then(|id| transfers.find_mut(id));
+                let transfer = transfer.filter(|it| !it.block().awaits(generation.into()));
                 (
                     height,
                     transfer.map(|transfer| {
                         let (block, generation) = (transfer.block(), generation.into());
+                        let is_listed = block.is_growing()
+                            || matches!(listing, Listing::Listed { tag, .. } if tag == block.header().tag());
                         let sent = (generation, manifest);
                         if !is_listed && !self.verifier.affords_manifest(now, from.id, block, sent)
                         {
@@ -431,7 +436,8 @@ impl<B: Backend> Intake<B> {
                 let block = transfer.block();
                 if is_new && generation < block.sources() {
                     let offset = block.geometry().bytes(generation).start;
-                    let (lacking, live) = (block.lacking(), block.born().is_some());
+                    let unsigned = if block.is_growing() { UNSIGNED_GENERATIONS } else { 0 };
+                    let (lacking, live) = (block.lacking() + unsigned, block.born().is_some());
                     let report = Report::Decoded { block: id, offset, bytes, lacking, live };
                     out.reports.push_back(report);
                 }

@@ -63,6 +63,7 @@ pub fn header(height: u64, len: usize) -> Header {
         generators: Header::name_generators(&roster, &roster.member(PRODUCER).generators),
         hash: [0; 32].into(),
         hub: None,
+        stream: None,
         signer: None,
         note: Default::default(),
     }

@@ -241,6 +241,7 @@ pub(super) fn made_up_header<B: LabBackend>(
         generators: Header::name_generators(roster, &roster.member(scene.me).generators),
         hash: scene.rng.random::<[u8; 32]>().into(),
         hub: None,
+        stream: None,
         signer: None,
         note: Bytes::new(),
     })

@@ -44,6 +44,7 @@ impl Lodging {
             generators: blake3::hash(&generators).into(),
             hash: name.hash,
             hub: None,
+            stream: None,
             signer: None,
             note: Bytes::new(),
         };

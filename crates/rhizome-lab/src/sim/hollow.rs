@@ -6,6 +6,8 @@
 //! check finds it, two may cancel, and unchecked it spreads to every mix and ruins the decode.
 //! Nothing here is secret or hard to forge.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use rand::{CryptoRng, Rng};
@@ -142,6 +144,22 @@ impl<const CHECKED: bool> Backend for Hollow<CHECKED> {
 
     fn chunk(block: &Bytes, _: Geometry, generation: usize) -> Bytes {
         chunk_of(number(block).wrapping_add(generation as u32))
+    }
+
+    fn take_chunk(parts: &mut VecDeque<Bytes>, geometry: Geometry, generation: usize) -> Bytes {
+        parts.truncate(1);
+        Self::chunk(&parts[0], geometry, generation)
+    }
+
+    fn hash_more(hasher: &mut blake3::Hasher, chunks: &[Bytes]) -> BlockHash {
+        if hasher.count() == 0 {
+            hasher.update(&chunks[0]);
+        }
+        BlockHash(hasher.finalize().into())
+    }
+
+    fn hash_beyond(block: &Bytes, segment: &SignedHeader) -> Option<BlockHash> {
+        Some(Self::hash(block)).filter(|&hash| hash == segment.hash())
     }
 
     fn generators(_: &[u8], _: usize) -> Option<()> {

@@ -32,6 +32,7 @@ impl<B: Backend> Mesh<B> {
                     self.table.trim(now, &self.inventories, &mut self.multicast);
                     self.read_early_frames(now, id.height);
                 }
+                table::Change::Grown(id) => self.read_early_frames(now, id.height),
                 table::Change::Missed(heights) => {
                     let (from, to) = (heights.start().0, heights.end().0);
                     tracing::warn!(from, to, "the watermark has passed these heights undelivered");
@@ -58,7 +59,8 @@ impl<B: Backend> Mesh<B> {
         match report {
             Report::Decoded { block: id, offset, bytes, lacking, live } => {
                 let block = self.multicast.transfers.find(id).map(Transfer::block);
-                if block.is_some_and(|block| self.table.wants(block.header())) {
+                if block.is_some_and(|block| self.table.wants(block.header()) || block.is_growing())
+                {
                     let chunk = Event::Chunk { height: id.height, offset, bytes, lacking, live };
                     self.multicast.out.events.push_back(chunk);
                 }
@@ -87,7 +89,8 @@ impl<B: Backend> Mesh<B> {
             .neighbours
             .get(from.slot)
             .and_then(|sender| sender.date_header(now, age));
-        match SignedHeader::parse(bytes) {
+        match SignedHeader::parse_any(bytes) {
+            Ok(segment) if segment.is_segment() => self.handle_segment(now, from, segment, born),
             Ok(header) => self.gate.handle_header(now, from, (header, born), table, multicast),
             Err(_) => multicast.out.observe(from.id, Observation::Malformed),
         }
@@ -112,7 +115,8 @@ impl<B: Backend> Mesh<B> {
         let listed =
             self.table.listed(id.height).filter(|_| self.table.attempt(id.height) == Some(id));
         // A block that was listed before it was born is being sent again.
-        let is_new = listed.is_some_and(|entry| born <= entry.listed_at);
+        let is_new = listed.is_some_and(|entry| born <= entry.listed_at)
+            || self.table.stream(id.height).is_some();
         self.multicast.go_live(now, id, born, is_new);
     }
 
@@ -183,7 +187,7 @@ impl<B: Backend> Mesh<B> {
         {
             return;
         }
-        let transfer = transfers.tagged(height, tag).and_then(|id| transfers.find_mut(id));
+        let transfer = transfers.addressed(height, tag).and_then(|id| transfers.find_mut(id));
         let Some(transfer) = transfer.filter(|transfer| {
             !transfer.block().is_withheld()
                 || self.searches.contains(transfer.block().header().name())
@@ -194,7 +198,8 @@ impl<B: Backend> Mesh<B> {
             });
             return events.extend(read.map(|header| Event::Load { name: header.name() }));
         };
-        if feedback.generations().end > transfer.block().geometry().generations() {
+        let block = transfer.block();
+        if feedback.generations().end > block.geometry().generations() && !block.is_growing() {
             return;
         }
         let waits = transfer.handle_feedback(now, from.slot, number, feedback, around, uplink);

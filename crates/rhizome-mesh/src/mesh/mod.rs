@@ -10,6 +10,7 @@ mod peers;
 mod position;
 mod publishing;
 mod readiness;
+mod streaming;
 mod votes;
 mod witnesses;
 
@@ -89,7 +90,7 @@ impl<B: Backend> Mesh<B> {
             fetcher: Fetcher::new(around.congestion.downlink_rate()),
             inquiries: Inquiries::default(),
             loads: Loads::default(),
-            producer: Producer::new(config.identity.clone()),
+            producer: Producer::new(config.identity.clone(), &seed, &recovered.segments),
             searches: Searches::default(),
             multicast,
         };
@@ -122,14 +123,17 @@ impl<B: Backend> Mesh<B> {
         match done.0 {
             Outcome::Signed { header, bytes } if self.producer.is_signing(header.height()) => {
                 match table.handed_instead_of(header.name()) {
-                    Some(by) => {
-                        self.producer.handle_saved(by.height);
-                        out.events.push_back(Event::Overtaken { by });
-                    }
+                    Some(by) => self.overtaken(now, by),
                     None => self.signed(now, header, bytes),
                 }
             }
             Outcome::Signed { header, bytes } => self.signed_rival(now, header, bytes),
+            Outcome::Contradicted { segment } => self.overtaken(now, segment),
+            Outcome::Segment { header, hasher } => {
+                if self.producer.streams.handle_signed(&header, hasher) {
+                    out.events.push_back(Event::Segment(header));
+                }
+            }
             Outcome::Committed { block, first, manifests } => {
                 for (manifest, generation) in manifests.into_iter().zip(first..) {
                     let Some(chunk) = self.producer.chunk(block, generation) else { break };
@@ -147,7 +151,11 @@ impl<B: Backend> Mesh<B> {
             }
             Outcome::Header { from, header, born, signed } => {
                 if self.gate.handle_verified(from, (&header, born), signed, table, around, out) {
-                    self.list(now, header, born);
+                    if header.is_segment() {
+                        self.handle_signed_segment(now, from, header, born);
+                    } else {
+                        self.list(now, header, born);
+                    }
                 }
             }
             Outcome::Manifest { from, block, generation, found } => intake.handle_manifest(
@@ -193,6 +201,7 @@ impl<B: Backend> Mesh<B> {
             self.review_position(now);
             let heights = (self.table.position().get(), self.table.newest().unwrap_or_default());
             self.multicast.review_trees(now, heights);
+            self.review_streams(now);
             self.review_blocks(now);
             self.review_catch_up(now);
             self.review_epoch(now);
@@ -227,7 +236,10 @@ impl<B: Backend> Mesh<B> {
 
     /// The next piece of work for a worker thread. Those given first matter most.
     pub fn poll_job(&mut self, now: Time) -> Option<Job<B>> {
-        self.poll_signing(now).or_else(|| self.multicast.poll_task(now)).map(|task| Job(task, now))
+        let task = self
+            .poll_signing(now)
+            .or_else(|| self.producer.poll_segment(now, &self.table, &self.multicast));
+        task.or_else(|| self.multicast.poll_task(now)).map(|task| Job(task, now))
     }
 
     fn poll_signing(&mut self, now: Time) -> Option<Task<B>> {

@@ -171,6 +171,7 @@ impl<B: Backend> Mesh<B> {
 
     /// The disk's answer to [`Event::Signed`]. An unsaved block is dropped unseen.
     pub fn handle_saved(&mut self, now: Time, height: Height, saved: bool) {
+        self.finish_stream(now, height, saved);
         self.producer.handle_saved(height);
         self.table.handle_saved(now, height, saved, &mut self.multicast);
         self.follow_table(now);
@@ -182,7 +183,9 @@ impl<B: Backend> Mesh<B> {
             .out
             .events
             .push_back(Event::Signed { header: header.clone(), bytes: bytes.clone() });
-        self.open_own(now, header, bytes);
+        if !self.producer.streams.hold_last(&header, &bytes) {
+            self.open_own(now, header, bytes);
+        }
     }
 
     /// Opens a block that this node has signed, in place of any attempt to fetch it, and starts on the
@@ -198,6 +201,7 @@ impl<B: Backend> Mesh<B> {
         if let Some(begun) = multicast.transfers.tagged(header.height(), header.tag()) {
             table.close(now, begun, multicast);
         }
+        table.close_stream(now, header.height(), multicast);
         let (id, interval) =
             (table.open(now, header, generators, multicast), table.block_interval());
         let Multicast { config, transfers, around, .. } = multicast;

@@ -95,6 +95,19 @@ impl<T> BlockQueue<T> {
         self.free_at = self.free_at.max(now);
     }
 
+    /// Whether a block that came now would be let go at once, if the window has room.
+    pub fn is_idle(&self, now: Time) -> bool {
+        self.waiting.is_empty() && now >= self.free_at - LEAD
+    }
+
+    /// A stream will fill the uplink for so much longer.
+    pub fn charge(&mut self, now: Time, sending_time: Duration) {
+        if self.wait(now).is_zero() {
+            self.busy_since = now;
+        }
+        self.free_at = self.free_at.max(now) + sending_time;
+    }
+
     /// The block that was popped last will not be sent after all, so the waiting ones move up.
     pub fn cancel_last(&mut self, now: Time) {
         self.free_at = self.free_at.min(now);

@@ -78,6 +78,7 @@ fn any_header() -> SignedHeader {
         generators: [0; 32],
         hash: [0; 32].into(),
         hub: None,
+        stream: None,
         signer: None,
         note: Default::default(),
     };

@@ -6,6 +6,8 @@
 
 mod ristretto;
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use rand::{CryptoRng, Rng};
 use rhizome_codec::{Coefficients, Combination, Geometry};
@@ -91,6 +93,30 @@ pub trait Backend: Signatures + Sized + 'static {
     fn matches(chunks: &[Bytes], hash: &BlockHash) -> bool;
     /// Cuts one generation's chunk out of a block.
     fn chunk(block: &Bytes, geometry: Geometry, generation: usize) -> Bytes;
+
+    /// Takes the next generation's chunk off the front of a stream's `parts`, which hold at least so much.
+    fn take_chunk(parts: &mut VecDeque<Bytes>, geometry: Geometry, generation: usize) -> Bytes {
+        let (mut taken, mut lacking) = (Vec::new(), geometry.chunk_len(generation));
+        while let Some(part) = parts.front_mut().filter(|_| lacking > 0) {
+            let front = part.split_to(lacking.min(part.len()));
+            lacking -= front.len();
+            taken.push(front);
+            parts.pop_front_if(|part| part.is_empty());
+        }
+        if taken.len() == 1 { taken.remove(0) } else { taken.concat().into() }
+    }
+    /// Hashes a stream's next chunks, and gives the hash of all its bytes so far.
+    fn hash_more(hasher: &mut blake3::Hasher, chunks: &[Bytes]) -> BlockHash {
+        chunks.iter().for_each(|chunk| _ = hasher.update(chunk));
+        BlockHash(hasher.finalize().into())
+    }
+    /// Like [`Backend::hash`], if the block begins with a segment's bytes.
+    fn hash_beyond(block: &Bytes, segment: &SignedHeader) -> Option<BlockHash> {
+        let (first, rest) = block.split_at_checked(segment.block_len())?;
+        let mut hasher = blake3::Hasher::new();
+        let begins_so = hasher.update(first).finalize() == segment.hash().0;
+        begins_so.then(|| BlockHash(hasher.update(rest).finalize().into()))
+    }
 
     /// Reads the first `width` generators of a roster entry.
     fn generators(bytes: &[u8], width: usize) -> Option<Self::Generators>;

@@ -16,6 +16,7 @@ use rhizome_link::{PeerId, Time};
 use rhizome_overlay::Identity;
 use rhizome_wire::header::{Header, SignedHeader};
 use rhizome_wire::manifest::Manifest;
+use rhizome_wire::names::{BlockHash, BlockName};
 
 pub use self::groups::CheckedGroups;
 pub use self::restore::{Restore, Restored};
@@ -39,6 +40,15 @@ pub enum Task<B: Backend> {
         identity: Identity,
         header: Header,
         bytes: Bytes,
+        /// The segment that the block must begin with.
+        begun: Option<Box<SignedHeader>>,
+    },
+    /// Signs a stream's next segment. The hasher has had all before these chunks.
+    Segment {
+        identity: Identity,
+        header: Header,
+        hasher: Box<blake3::Hasher>,
+        chunks: Vec<Bytes>,
     },
     Commit(Commit<B>),
     Header {
@@ -91,6 +101,8 @@ pub struct Commit<B: Backend> {
 
 pub enum Outcome<B: Backend> {
     Signed { header: SignedHeader, bytes: Bytes },
+    Contradicted { segment: BlockName },
+    Segment { header: SignedHeader, hasher: Box<blake3::Hasher> },
     Committed { block: BlockId, first: usize, manifests: Vec<Manifest> },
     Header { from: PeerId, header: SignedHeader, born: Option<Time>, signed: bool },
     Manifest { from: PeerId, block: BlockId, generation: usize, found: Result<Opened<B>, Bytes> },
@@ -101,13 +113,33 @@ pub enum Outcome<B: Backend> {
     Hashed { block: BlockId, matches: bool },
 }
 
+/// A block's hash, or the name of the segment that it should begin with and does not.
+fn hash_to_sign<B: Backend>(
+    bytes: &Bytes,
+    begun: Option<&SignedHeader>,
+) -> Result<BlockHash, BlockName> {
+    begun.map_or_else(
+        || Ok(B::hash(bytes)),
+        |begun| B::hash_beyond(bytes, begun).ok_or(begun.name()),
+    )
+}
+
 impl<B: Backend> Job<B> {
     /// Does the work.
     pub fn run(self) -> Done<B> {
         let outcome = match self.0 {
-            Task::Sign { identity, header, bytes } => {
-                let header = Header { hash: B::hash(&bytes), ..header }.sign::<B>(&identity);
-                Outcome::Signed { header, bytes }
+            Task::Sign { identity, header, bytes, begun } => {
+                match hash_to_sign::<B>(&bytes, begun.as_deref()) {
+                    Ok(hash) => {
+                        let header = Header { hash, ..header }.sign::<B>(&identity);
+                        Outcome::Signed { header, bytes }
+                    }
+                    Err(segment) => Outcome::Contradicted { segment },
+                }
+            }
+            Task::Segment { identity, header, mut hasher, chunks } => {
+                let hash = B::hash_more(&mut hasher, &chunks);
+                Outcome::Segment { header: Header { hash, ..header }.sign::<B>(&identity), hasher }
             }
             Task::Commit(Commit { identity, trapdoor, block, header, first, chunks }) => {
                 let commit = |(chunk, generation)| {
@@ -157,6 +189,9 @@ impl<B: Backend> Job<B> {
         match &self.0 {
             Task::Sign { header, .. } => {
                 Work { signed: 1, hashed: header.geometry.block_len(), ..none }
+            }
+            Task::Segment { header, chunks, .. } => {
+                Work { signed: 1, hashed: chunks.len() * header.geometry.source_len(), ..none }
             }
             Task::Commit(Commit { header, first, chunks, .. }) => Work {
                 signed: if header.has_groups() { 1 } else { chunks.len() },

@@ -2,26 +2,28 @@
 
 use bytes::Bytes;
 use rhizome_link::Time;
-use rhizome_wire::header::Header;
+use rhizome_wire::header::{Header, SignedHeader};
 use rhizome_wire::names::Height;
 
-use super::{Done, Job, Outcome, Task};
+use super::{Done, Job, Outcome, Task, hash_to_sign};
 use crate::backend::Backend;
 
 /// A block whose header names a [signer](Header::signer).
 pub struct Unsigned {
     header: Header,
     bytes: Bytes,
+    begun: Option<Box<SignedHeader>>,
     since: Time,
 }
 
 impl<B: Backend> Job<B> {
     /// What a signer must do in place of [`run`](Self::run), if the job is such a one.
     pub fn for_signer(&self) -> Option<Unsigned> {
-        let Job(Task::Sign { header, bytes, .. }, since) = self else { return None };
+        let Job(Task::Sign { header, bytes, begun, .. }, since) = self else { return None };
         header.signer.map(|_| Unsigned {
             header: header.clone(),
             bytes: bytes.clone(),
+            begun: begun.clone(),
             since: *since,
         })
     }
@@ -38,7 +40,10 @@ impl Unsigned {
         self,
         sign: impl FnOnce(&Header) -> Result<[u8; 64], E>,
     ) -> Result<Option<Done<B>>, E> {
-        let header = Header { hash: B::hash(&self.bytes), ..self.header };
+        let header = match hash_to_sign::<B>(&self.bytes, self.begun.as_deref()) {
+            Ok(hash) => Header { hash, ..self.header },
+            Err(segment) => return Ok(Some(Done(Outcome::Contradicted { segment }, self.since))),
+        };
         let signature = sign(&header)?;
         let (header, bytes) = (header.with_signature(&signature), self.bytes);
         Ok(header.is_signed::<B>().then_some(Done(Outcome::Signed { header, bytes }, self.since)))

@@ -72,9 +72,9 @@ impl Availability {
         self.known[slot] = self.known[slot].max(generations);
     }
 
-    /// Whether a peer's feedback has covered every generation, which shows that it has a stream's newest header.
+    /// Whether a peer's feedback has covered every source, which shows that it has a stream's newest header.
     pub fn knows_all(&self, slot: Slot) -> bool {
-        self.known[slot] >= self.generations.len()
+        self.known[slot] >= self.sources
     }
 
     pub fn peers(&self) -> SlotSet {

@@ -12,9 +12,8 @@ use crate::neighbourhood::Neighbourhood;
 use crate::time::ms;
 
 impl<B: Backend> Transfer<B> {
-    /// Goes on under a header that [continues](SignedHeader::continues) the present one. The producer sends
-    /// so many `parity` generations even if no stripe fails.
-    pub fn grow(&mut self, now: Time, header: SignedHeader, parity: usize, around: &Neighbourhood) {
+    /// Goes on under a header that [continues](SignedHeader::continues) the present one.
+    pub fn grow(&mut self, now: Time, header: SignedHeader, around: &Neighbourhood) {
         debug_assert!(header.continues(self.assembly.header()));
         let (geometry, first) = (header.fields().geometry, self.assembly.generations().len());
         let way =
@@ -24,11 +23,18 @@ impl<B: Backend> Transfer<B> {
         self.download.grow(geometry.generations());
         self.upload.grow(geometry.generations());
         if let Some(seeding) = &mut self.seeding {
-            seeding.grow(geometry, parity);
+            seeding.grow(geometry);
         }
         self.download
             .feedback()
             .hurry_all(now, if self.assembly.is_own() { Repeats::Twice } else { Repeats::None });
         self.subscribe(now, first, around);
+    }
+
+    /// At the producer of a stream that has its last header, sends so many `parity` generations even if no stripe fails.
+    pub fn set_usual_parity(&mut self, parity: usize) {
+        if let Some(seeding) = &mut self.seeding {
+            seeding.set_usual_parity(parity.min(self.assembly.geometry().parity_count()));
+        }
     }
 }

@@ -610,7 +610,9 @@ impl<B: Backend> Transfer<B> {
         }
         if feedback.is_cancellation() {
             self.availability.stop_pushing(slot);
-            self.availability.record_known(slot, usize::MAX);
+            if feedback.tag == self.assembly.header().tag() {
+                self.availability.record_known(slot, self.assembly.sources());
+            }
             for generation in 0..self.assembly.generations().len() {
                 self.handle_report(now, slot, generation, RankReport::default(), around);
             }

@@ -131,13 +131,18 @@ impl Seeding {
         }
     }
 
-    /// Takes in a stream's further generations. `parity` is as in [`Self::new`].
-    pub fn grow(&mut self, geometry: Geometry, parity: usize) {
+    /// Takes in a stream's further generations.
+    pub fn grow(&mut self, geometry: Geometry) {
         self.first_copies.resize(geometry.generations(), None);
         self.claimed_early.resize(geometry.generations(), SlotSet::default());
         self.unreceived.extend(self.sources..geometry.sources());
         self.sources = geometry.sources();
-        self.enough = self.sources + parity.min(geometry.parity_count());
+        self.set_usual_parity(0);
+    }
+
+    /// Sends so many parity generations even if no stripe fails.
+    pub fn set_usual_parity(&mut self, parity: usize) {
+        self.enough = self.sources + parity;
         self.released = self.enough;
     }
 

@@ -155,6 +155,11 @@ impl<B: Backend> Assembly<B> {
         self.header.is_segment()
     }
 
+    /// Whether a generation may belong to a segment whose header has yet to come.
+    pub fn awaits(&self, generation: usize) -> bool {
+        generation >= self.generations.len() && self.is_growing()
+    }
+
     pub fn with_generators(self, generators: Bytes) -> Self {
         Assembly { generators, ..self }
     }
