@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use crate::runtime::NodeHost;
 use crate::sans_io::{Part, StreamCall};
-use crate::{BlockHash, Node, PublishError, Published, Stopped};
+use crate::{BlockHash, Node, PublishError, Published, SignedHeader, Stopped};
 
 /// The packet thread is not woken for fewer bytes. A segment has several times as many.
 const LEAST_PART: usize = 16 << 10;
@@ -65,8 +65,8 @@ impl Node {
 
     /// What this node has signed of a streamed block that it has not finished.
     pub async fn begun(&self, height: u64) -> Result<Option<Begun>, Stopped> {
-        let begun = self.ask(move |driver| driver.mesh.begun(Height(height))).await?;
-        Ok(begun.map(|(size, hash)| Begun { size, hash }))
+        let of = |segment: &SignedHeader| Begun { size: segment.block_len(), hash: segment.hash() };
+        self.ask(move |driver| driver.mesh.begun(Height(height)).map(of)).await
     }
 
     pub(crate) fn feed(&self, height: u64, note: Bytes, may_leap: bool) -> Feed {
