@@ -105,7 +105,8 @@ impl Table {
             self.entries.get_mut(&key)?.dispute = Dispute::Rival;
             return None;
         }
-        if !header.continues(&stream.header) || self.entries.contains_key(&key_of(header)) {
+        let has_own_entry = !header.is_segment() && self.entries.contains_key(&key_of(header));
+        if !header.continues(&stream.header) || has_own_entry {
             return None;
         }
         multicast.transfers.find_mut(id)?.grow(now, header.clone(), &multicast.around);
