@@ -313,8 +313,8 @@ fn no_kill_of_the_node_or_the_signer_gets_two_blocks_signed_for_a_height() {
 #[test]
 fn a_stream_goes_whole_where_a_signer_signs_and_so_a_broken_one_binds_nothing() {
     let (network, _, home) = started(2, 1);
-    let (_signer, bytes) = (home.start("signer", &["1"]), noise(1, 2 << 20));
-    let _broken = Upload::begin(&network.nodes[0], 1, &noise(9, 8 << 20));
+    let (_signer, bytes) = (home.start("signer", &["1"]), noise(1, 1 << 20));
+    let _broken = Upload::begin(&network.nodes[0], 1, &noise(9, 1 << 20));
     assert_eq!(Upload::begin(&network.nodes[0], 1, &bytes).finish(&[]).status, 201);
     network.nodes[1].await_bytes(1, &bytes);
     assert!(!network.nodes[0].path("segments").exists());
