@@ -8,7 +8,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use rhizome_node::BlockHash;
 use serde_json::Value;
 
-use crate::network::{Answer, Network, Node, PATIENCE, block, noise, rhizome};
+use crate::network::{Answer, Network, Node, PATIENCE, block, eventually, noise, rhizome};
 use crate::openapi;
 
 const MIB: usize = 1 << 20;
@@ -224,6 +224,10 @@ fn a_beginning_is_withdrawn_if_a_producer_that_has_lost_its_record_signs_another
     let (mut network, _, _upload, reader) = in_mid_stream();
     network.nodes[0].kill();
     std::fs::remove_file(network.nodes[0].path("segments")).unwrap();
+    // A neighbour that still carries the stream would remind the producer of it.
+    for relay in &network.nodes[1..] {
+        eventually("the relay gives up", || relay.log().contains("a late block").then_some(()));
+    }
     network.nodes[0].start();
     let other = noise(9, 3 * MIB);
     assert_eq!(network.nodes[0].publish(2, &other).status, 201);
