@@ -129,6 +129,7 @@ impl<B: Backend> Mesh<B> {
     fn close_own_stream(&mut self, now: Time, height: Height) {
         if self.table.stream(height).is_some_and(|stream| self.table.is_own(&stream.header)) {
             self.table.close_stream(now, height, &mut self.multicast);
+            self.producer.handle_broken(now);
             self.follow_table(now);
         }
     }

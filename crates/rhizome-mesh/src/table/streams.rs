@@ -3,6 +3,7 @@
 //!
 //! Invariants:
 //! - A height has at most one stream, and none once it has a listed header.
+//! - A producer gets one stream at a height, or it could fill the lines for ever without using the height up.
 //! - The host is told to discard a stream's chunks before it gets another block's at that height.
 
 use std::time::Duration;
@@ -25,8 +26,8 @@ use super::{Change, Dispute, Entry, Table, key_of, keys};
 pub(crate) const MAX_STREAM_AGE: Duration = Duration::from_secs(15);
 /// The most streams of one producer. An honest one sends one at a time, but may have broken off the last.
 const MAX_STREAMS: usize = 3;
-/// So many streams that have broken off are remembered, so that a replay does not open them again.
-const MAX_BROKEN: usize = 256;
+/// So many streams that have broken off are remembered. The lowest are forgotten first.
+const MAX_BROKEN: usize = 4096;
 
 impl Table {
     /// The entry of the stream at a height.
@@ -42,7 +43,7 @@ impl Table {
             None => {
                 is_live
                     && self.lacks(segment.height())
-                    && !self.broken.contains(&key_of(segment))
+                    && !self.broken.contains(&(segment.height(), segment.fields().producer))
                     && self.crowded_out_by(segment).is_none_or(|lowest| lowest < segment.height())
             }
         }
@@ -109,7 +110,8 @@ impl Table {
         if !header.continues(&stream.header) || has_own_entry {
             return None;
         }
-        multicast.transfers.find_mut(id)?.grow(now, header.clone(), &multicast.around);
+        let distance = self.position.distance(id.height);
+        multicast.transfers.find_mut(id)?.grow(now, header.clone(), distance, &multicast.around);
         let Entry { header: last, state, mut segments, .. } = self.entries.remove(&key)?;
         segments.push(last);
         let segments = if header.is_segment() { segments } else { Vec::new() };
@@ -146,9 +148,9 @@ impl Table {
     /// Records that a stream has ended at this segment.
     pub(super) fn record_broken(&mut self, segment: &SignedHeader) {
         if self.broken.len() == MAX_BROKEN {
-            self.broken.pop_front();
+            self.broken.pop_first();
         }
-        self.broken.push_back(key_of(segment));
+        self.broken.insert((segment.height(), segment.fields().producer));
         if !self.is_own(segment) {
             self.changes.push_back(Change::Event(Event::Discard { height: segment.height() }));
         }

@@ -5,6 +5,7 @@ mod beat;
 mod partial_relays;
 mod replies;
 mod spares;
+mod streams;
 mod watermark;
 
 use std::net::SocketAddr;

@@ -12,13 +12,14 @@ use crate::neighbourhood::Neighbourhood;
 use crate::time::ms;
 
 impl<B: Backend> Transfer<B> {
-    /// Goes on under a header that [continues](SignedHeader::continues) the present one.
-    pub fn grow(&mut self, now: Time, header: SignedHeader, around: &Neighbourhood) {
+    /// Goes on under a header that [continues](SignedHeader::continues) the present one, at this `distance` from the position.
+    pub fn grow(&mut self, now: Time, header: SignedHeader, distance: u64, around: &Neighbourhood) {
         debug_assert!(header.continues(self.assembly.header()));
         let (geometry, first) = (header.fields().geometry, self.assembly.generations().len());
         let way =
             if self.assembly.is_own() { 0.0 } else { self.view(now, around).tree_delay_ms() / 2.0 };
         self.assembly.grow(now, header, now - ms(way));
+        self.assembly.set_distance(distance);
         self.availability.grow(geometry);
         self.download.grow(geometry.generations());
         self.upload.grow(geometry.generations());

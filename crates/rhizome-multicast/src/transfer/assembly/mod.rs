@@ -177,6 +177,10 @@ impl<B: Backend> Assembly<B> {
         Assembly { distance, ..self }
     }
 
+    pub(super) fn set_distance(&mut self, distance: u64) {
+        self.distance = distance;
+    }
+
     /// Somebody waits for this very block, so it counts as being at the position. A live block keeps its
     /// distance, or a neighbour could put an early one first by asking for it.
     pub fn record_sought(&mut self) {

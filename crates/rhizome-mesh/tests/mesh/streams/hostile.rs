@@ -1,0 +1,122 @@
+//! Streams whose producer signs what no honest one would.
+
+use std::sync::Arc;
+
+use rhizome_codec::Geometry;
+use rhizome_mesh::{Admission, BlockHash, Header, Height, Ristretto, SignedHeader, Stream};
+
+use super::net::{FAR, Net, OTHER, PRODUCER, block};
+use super::{GROUP, HALF, LEN, ONE};
+use crate::identity;
+
+/// Has [`OTHER`] begin a stream, and gives its newest segment.
+fn begun() -> (Net, Header) {
+    let mut net = Net::new(0.0);
+    net.begin(OTHER, ONE, &block(1, LEN)[..HALF]);
+    net.run(300);
+    let segment = net.meshes[FAR].beginning(ONE).unwrap().segment.fields().clone();
+    (net, segment)
+}
+
+fn sign(header: Header) -> SignedHeader {
+    header.sign::<Ristretto>(&identity(OTHER))
+}
+
+fn with(segment: &Header, len: usize, nonce: [u8; 8], is_open: bool) -> Header {
+    let geometry = Geometry::new(len, segment.geometry.width()).unwrap().streamed();
+    Header { geometry, stream: Some(Stream { nonce, is_open }), ..segment.clone() }
+}
+
+fn in_memory(net: &Net) -> usize {
+    net.meshes[FAR].status().in_memory
+}
+
+#[test]
+fn a_second_beginning_or_a_block_that_ends_too_soon_is_evidence_once() {
+    for (len, is_open, is_evidence) in [
+        (3 * GROUP, true, true),
+        (3 * GROUP, false, true),
+        (GROUP, false, true),
+        (GROUP, true, false),
+        (LEN, false, false),
+    ] {
+        let (mut net, segment) = begun();
+        let second =
+            sign(Header { hash: BlockHash::of(b"other"), ..with(&segment, len, [9; 8], is_open) });
+        for _ in 0..3 {
+            net.inject(FAR, &second);
+            net.run(2);
+        }
+        assert_eq!(net.hosts[FAR].evidence.len(), usize::from(is_evidence), "{len} {is_open}");
+    }
+}
+
+#[test]
+fn a_last_header_with_a_false_hash_delivers_nothing() {
+    let (mut net, segment) = begun();
+    let last = with(&segment, LEN, segment.stream.unwrap().nonce, false);
+    net.deaf = Some(OTHER);
+    net.inject(FAR, &sign(Header { hash: BlockHash::of(b"other"), ..last }));
+    net.publish(OTHER, ONE, &block(1, LEN));
+    net.run(500);
+    assert_eq!(net.meshes[FAR].header(ONE).unwrap().hash(), BlockHash::of(b"other"));
+    assert!(net.hosts[FAR].delivered.is_empty());
+}
+
+#[test]
+fn a_segment_with_a_false_signature_changes_nothing() {
+    let (mut net, segment) = begun();
+    let next = with(&segment, 20 * GROUP, segment.stream.unwrap().nonce, true);
+    net.inject(FAR, &next.sign::<Ristretto>(&identity(2)));
+    net.run(10);
+    assert_eq!(net.meshes[FAR].counters().forgeries, 1);
+    net.publish(OTHER, ONE, &block(1, LEN));
+    net.expect_everywhere(ONE, &block(1, LEN), 1500);
+    assert!(net.hosts[FAR].evidence.is_empty());
+}
+
+#[test]
+fn a_producer_gets_no_second_stream_at_a_height() {
+    let (mut net, segment) = begun();
+    net.run(5000);
+    for nonce in [segment.stream.unwrap().nonce, [9; 8]] {
+        net.inject(FAR, &sign(with(&segment, 4 * GROUP, nonce, true)));
+        net.run(10);
+        assert_eq!(in_memory(&net), 0);
+    }
+}
+
+#[test]
+fn empty_streams_at_every_height_take_little_room_and_delay_no_honest_block() {
+    let (mut net, segment) = begun();
+    for height in 2..=12 {
+        net.inject(
+            FAR,
+            &sign(Header { height: Height(height), ..with(&segment, 25 * GROUP, [9; 8], true) }),
+        );
+        net.run(20);
+        assert_eq!(in_memory(&net), 3.min(height as usize));
+    }
+    // One of these heights has had a hostile stream, and the other still has.
+    for height in [2, 12] {
+        let (bytes, height) = (block(height, LEN), Height(height));
+        net.begin(PRODUCER, height, &bytes);
+        net.publish(PRODUCER, height, &bytes);
+        net.expect_everywhere(height, &bytes, 500);
+    }
+    assert!(net.was_streamed(Height(2)));
+    net.run(7000);
+    assert_eq!(in_memory(&net), 0);
+}
+
+#[test]
+fn a_node_takes_no_piece_of_a_stream_until_its_judge_agrees() {
+    let (mut net, bytes) = (Net::new(0.1), block(1, LEN));
+    let judge =
+        |header: &Header| if header.is_segment() { Admission::Ignore } else { Admission::Relay };
+    net.meshes[FAR].set_judge(Arc::new(judge));
+    net.begin(PRODUCER, ONE, &bytes);
+    assert!(net.meshes[2].beginning(ONE).is_some() && in_memory(&net) == 0);
+    net.publish(PRODUCER, ONE, &bytes);
+    net.expect_everywhere(ONE, &bytes, 500);
+}

@@ -1,0 +1,277 @@
+//! Five meshes with real cryptography, and hosts that check what a host may rely on.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{Rng, RngExt, SeedableRng};
+use rhizome_mesh::wire::{Frame, frames_in};
+use rhizome_mesh::{
+    Block, BlockHash, BlockName, Equivocation, Event, Height, Member, Mesh, Recovered, Ristretto,
+    Roster, Schedule, SignedHeader, StreamId, Time,
+};
+
+use crate::{address, config, identity};
+
+pub const NODES: usize = 5;
+pub const PRODUCER: usize = 0;
+/// A second producer.
+pub const OTHER: usize = 1;
+/// It has no link to [`PRODUCER`].
+pub const FAR: usize = 4;
+/// What a client builds in a millisecond.
+const PART: usize = 10_007;
+const DELAY_MS: u64 = 5;
+const SYNC_MS: u64 = 3;
+
+pub fn block(seed: u64, len: usize) -> Bytes {
+    let mut bytes = vec![0; len];
+    SmallRng::seed_from_u64(seed).fill_bytes(&mut bytes);
+    bytes.into()
+}
+
+#[derive(Default)]
+pub struct Host {
+    pub segments: BTreeMap<Height, SignedHeader>,
+    pub signed: BTreeMap<Height, (SignedHeader, Bytes)>,
+    pub delivered: BTreeMap<Height, Block>,
+    /// What is written ahead, by height and offset.
+    pub chunks: BTreeMap<Height, Vec<(usize, Bytes)>>,
+    pub evidence: Vec<Equivocation>,
+    pub overtaken: Vec<BlockName>,
+    pub refuses_segments: bool,
+    syncing: VecDeque<(u64, Event)>,
+}
+
+pub struct Net {
+    pub roster: Arc<Roster>,
+    pub meshes: Vec<Mesh<Ristretto>>,
+    pub hosts: Vec<Host>,
+    /// This node gets no header frames.
+    pub deaf: Option<usize>,
+    loss: f64,
+    ms: u64,
+    rng: SmallRng,
+    in_flight: VecDeque<(u64, usize, usize, Vec<u8>)>,
+}
+
+impl Net {
+    pub fn new(loss: f64) -> Net {
+        let member = |node| match node {
+            PRODUCER | OTHER => Member::producer(&identity(node), address(node), 1500).unwrap(),
+            _ => Member::relay(&identity(node), address(node)),
+        };
+        let members = (0..NODES).map(member).collect();
+        let roster = Arc::new(Roster::new("test", 1500, 8 << 20, Schedule::Any, members).unwrap());
+        let (hosts, rng) =
+            ((0..NODES).map(|_| Host::default()).collect(), SmallRng::seed_from_u64(1));
+        let mut net = Net {
+            roster,
+            meshes: vec![],
+            hosts,
+            deaf: None,
+            loss,
+            ms: 0,
+            rng,
+            in_flight: VecDeque::new(),
+        };
+        net.meshes = (0..NODES).map(|node| net.start(node)).collect();
+        net.run(5000);
+        net
+    }
+
+    fn start(&mut self, node: usize) -> Mesh<Ristretto> {
+        let (now, host) = (self.now(), &self.hosts[node]);
+        let unfinished =
+            host.signed.iter().filter(|(height, _)| !host.delivered.contains_key(height));
+        let recovered = Recovered {
+            held: host.delivered.values().map(|block| block.header.clone()).collect(),
+            unfinished: unfinished.map(|(_, signed)| signed.clone()).collect(),
+            segments: host.segments.values().map(|it| it.as_bytes().to_vec().into()).collect(),
+            ..Recovered::default()
+        };
+        let mut mesh =
+            Mesh::new(now, config(node, &self.roster), recovered, self.rng.random()).unwrap();
+        mesh.set_position(now, Height(1));
+        mesh
+    }
+
+    /// Cuts a node's power, and starts it again at once.
+    pub fn restart(&mut self, node: usize) {
+        self.hosts[node].syncing.clear();
+        self.hosts[node].chunks.clear();
+        self.meshes[node] = self.start(node);
+    }
+
+    pub fn now(&self) -> Time {
+        Time::ZERO + Duration::from_millis(self.ms)
+    }
+
+    pub fn call<T>(
+        &mut self,
+        node: usize,
+        call: impl FnOnce(&mut Mesh<Ristretto>, Time) -> T,
+    ) -> T {
+        let now = self.now();
+        call(&mut self.meshes[node], now)
+    }
+
+    /// Opens a stream, and builds these bytes.
+    pub fn begin(&mut self, node: usize, height: Height, bytes: &[u8]) -> StreamId {
+        let id = self.call(node, |mesh, now| mesh.open_stream(now, height, Bytes::new())).unwrap();
+        self.build(node, id, bytes);
+        id
+    }
+
+    pub fn build(&mut self, node: usize, id: StreamId, bytes: &[u8]) {
+        for part in bytes.chunks(PART) {
+            self.call(node, |mesh, now| mesh.append_stream(now, id, Bytes::copy_from_slice(part)));
+            self.run(1);
+        }
+    }
+
+    pub fn publish(&mut self, node: usize, height: Height, bytes: &Bytes) {
+        self.call(node, |mesh, now| mesh.publish(now, height, bytes.clone())).unwrap();
+    }
+
+    /// Gives a node a live header, as from its neighbour [`OTHER`].
+    pub fn inject(&mut self, node: usize, header: &SignedHeader) {
+        let frame = Frame::Header { age: Some(Duration::ZERO), header: header.as_bytes() }.to_vec();
+        let from = self.roster.find(&identity(OTHER).key()).unwrap();
+        self.call(node, |mesh, now| mesh.handle_payload(now, from, 0, &frame));
+    }
+
+    /// Runs until all nodes have delivered these bytes, for at most so long.
+    #[track_caller]
+    pub fn expect_everywhere(&mut self, height: Height, bytes: &Bytes, within_ms: u64) {
+        let until = self.ms + within_ms;
+        while let Some(node) =
+            self.hosts.iter().position(|host| !host.delivered.contains_key(&height))
+        {
+            assert!(self.ms < until, "node {node} lacks {height:?}");
+            self.run(1);
+        }
+        assert!(self.hosts.iter().all(|host| host.delivered[&height].bytes() == bytes));
+    }
+
+    pub fn was_streamed(&self, height: Height) -> bool {
+        self.hosts[FAR].delivered[&height].header.fields().stream.is_some()
+    }
+
+    pub fn run(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.ms += 1;
+            while let Some((_, from, to, datagram)) =
+                self.in_flight.pop_front_if(|it| it.0 <= self.ms)
+            {
+                self.receive(from, to, datagram);
+            }
+            (0..NODES).for_each(|node| self.turn(node));
+        }
+    }
+
+    fn receive(&mut self, from: usize, to: usize, mut datagram: Vec<u8>) {
+        let now = self.now();
+        let Some((peer, number, payload)) = self.meshes[to].open(now, address(from), &mut datagram)
+        else {
+            return;
+        };
+        for frame in frames_in(&payload) {
+            if let Ok(Frame::Header { header, .. }) = Frame::parse(frame) {
+                self.assert_synced(from, &SignedHeader::parse_any(header).unwrap());
+                if self.deaf == Some(to) {
+                    continue;
+                }
+            }
+            self.meshes[to].handle_payload(now, peer, number, frame);
+        }
+    }
+
+    fn assert_synced(&self, sender: usize, header: &SignedHeader) {
+        let (host, height) = (&self.hosts[sender], header.height());
+        let synced = host.signed.get(&height).map(|it| &it.0).or(host.segments.get(&height));
+        if header.fields().producer == identity(sender).key() {
+            assert!(
+                synced.is_some_and(|it| it.block_len() >= header.block_len()),
+                "sent before its sync"
+            );
+        }
+    }
+
+    fn turn(&mut self, node: usize) {
+        let (now, mesh, host) = (self.now(), &mut self.meshes[node], &mut self.hosts[node]);
+        while let Some((_, event)) = host.syncing.pop_front_if(|it| it.0 <= self.ms) {
+            host.handle_event(now, mesh, &self.roster, event);
+        }
+        mesh.handle_timeout(now);
+        while let Some(job) = mesh.poll_job(now) {
+            mesh.handle_done(now, job.run());
+        }
+        host.syncing.extend(std::iter::from_fn(|| Some((self.ms + SYNC_MS, mesh.poll_event()?))));
+        let mut out = Vec::new();
+        while let Some(transmit) = mesh.poll_transmit(now, &mut out) {
+            let to = (0..NODES).find(|&other| address(other) == transmit.to).unwrap();
+            let is_linked = ![(PRODUCER, FAR), (FAR, PRODUCER)].contains(&(node, to));
+            let passed = out
+                .chunks(transmit.segment_size)
+                .filter(|_| is_linked && !self.rng.random_bool(self.loss));
+            self.in_flight.extend(passed.map(|one| (self.ms + DELAY_MS, node, to, one.to_vec())));
+        }
+    }
+}
+
+impl Host {
+    fn handle_event(
+        &mut self,
+        now: Time,
+        mesh: &mut Mesh<Ristretto>,
+        roster: &Roster,
+        event: Event,
+    ) {
+        match event {
+            Event::Segment(segment) => {
+                mesh.handle_segment_saved(now, segment.height(), !self.refuses_segments);
+                if !self.refuses_segments {
+                    self.segments.insert(segment.height(), segment);
+                }
+            }
+            Event::Signed { header, bytes } => {
+                if let Some(segment) = self.segments.remove(&header.height()) {
+                    assert!(segment.block_len() < bytes.len());
+                    assert_eq!(BlockHash::of(&bytes[..segment.block_len()]), segment.hash());
+                }
+                mesh.handle_saved(now, header.height(), true);
+                assert!(self.signed.insert(header.height(), (header, bytes)).is_none());
+            }
+            Event::Chunk { height, offset, bytes, .. } => {
+                self.chunks.entry(height).or_default().push((offset, bytes))
+            }
+            Event::Discard { height } => _ = self.chunks.remove(&height),
+            Event::Complete { block, .. } => {
+                let (height, bytes) = (block.header.height(), block.bytes());
+                assert!(!block.header.is_segment() && BlockHash::of(&bytes) == block.header.hash());
+                for (offset, chunk) in self.chunks.remove(&height).unwrap_or_default() {
+                    assert!(bytes[offset..].starts_with(&chunk), "another block's chunk was left");
+                }
+                assert!(self.delivered.insert(height, block).is_none(), "delivered twice");
+                mesh.handle_stored(now, height, true);
+            }
+            Event::Load { name } => {
+                let block = self.delivered.get(&name.height);
+                mesh.handle_loaded(
+                    now,
+                    name,
+                    block.and_then(|it| Block::from_parts(&it.proof(), it.bytes())),
+                );
+            }
+            Event::Evidence { first, second, .. } => {
+                self.evidence.push(Equivocation::verify(roster, &[first, second]).unwrap())
+            }
+            Event::Overtaken { by } => self.overtaken.push(by),
+            Event::CutOff(cut_off) => panic!("{cut_off:?}"),
+            _ => {}
+        }
+    }
+}
