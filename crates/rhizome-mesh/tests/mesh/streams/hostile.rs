@@ -116,7 +116,8 @@ fn a_node_takes_no_piece_of_a_stream_until_its_judge_agrees() {
         |header: &Header| if header.is_segment() { Admission::Ignore } else { Admission::Relay };
     net.meshes[FAR].set_judge(Arc::new(judge));
     net.begin(PRODUCER, ONE, &bytes);
-    assert!(net.meshes[2].beginning(ONE).is_some() && in_memory(&net) == 0);
+    assert!(net.hosts[2].chunks[&ONE].len() >= Stream::GROUP && in_memory(&net) == 0);
+    assert_eq!(net.meshes[FAR].counters().innovative_bytes, 0);
     net.publish(PRODUCER, ONE, &bytes);
     net.expect_everywhere(ONE, &bytes, 500);
 }

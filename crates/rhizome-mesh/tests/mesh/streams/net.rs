@@ -42,6 +42,7 @@ pub struct Host {
     pub evidence: Vec<Equivocation>,
     pub overtaken: Vec<BlockName>,
     pub refuses_segments: bool,
+    read_own: Option<SignedHeader>,
     syncing: VecDeque<(u64, Event)>,
 }
 
@@ -255,10 +256,16 @@ impl Host {
                 for (offset, chunk) in self.chunks.remove(&height).unwrap_or_default() {
                     assert!(bytes[offset..].starts_with(&chunk), "another block's chunk was left");
                 }
-                assert!(self.delivered.insert(height, block).is_none(), "delivered twice");
+                // A producer that reads a stranded block to send it again also stores it again.
+                let is_resent = self.read_own.take_if(|read| *read == block.header).is_some();
+                assert!(
+                    self.delivered.insert(height, block).is_none() || is_resent,
+                    "delivered twice"
+                );
                 mesh.handle_stored(now, height, true);
             }
             Event::Load { name } => {
+                self.read_own = self.signed.get(&name.height).map(|(header, _)| header.clone());
                 let block = self.delivered.get(&name.height);
                 mesh.handle_loaded(
                     now,
