@@ -41,6 +41,43 @@ fn header() -> SignedHeader {
     header.sign::<Ristretto>(&producer())
 }
 
+fn streamed(len: usize, spares: usize, is_open: bool) -> SignedHeader {
+    let stream = Some(rhizome_mesh::Stream { nonce: [6; 8], is_open });
+    let geometry = geometry(len, spares).streamed();
+    Header { geometry, stream, ..header().fields().clone() }.sign::<Ristretto>(&producer())
+}
+
+const STREAM_GROUP: usize = 8 * 31 * 1323;
+
+#[test]
+fn a_streams_headers_are_as_the_document_says() {
+    let (segment, last) = (streamed(STREAM_GROUP, 0, true), streamed(8 << 20, 15, false));
+    let shared = [&[2; 32][..], &producer().key().0, &7u64.to_be_bytes(), &[3; 32], &[6; 8]];
+    let anchor = blake3::derive_key("rhizome 1 stream", &shared.concat());
+    for (header, flags) in [(&segment, 0xe0), (&last, 0xa0)] {
+        let bytes = header.as_bytes();
+        assert_eq!(
+            (&bytes[84..86], &bytes[157..165], bytes.len()),
+            (&[flags, 42][..], &[6; 8][..], 229)
+        );
+        assert_eq!(
+            (SignedHeader::parse_any(bytes).ok().as_ref(), header.anchor()),
+            (Some(header), &anchor)
+        );
+    }
+    assert!(anchor.starts_with(&segment.tag()) && last.digest().starts_with(&last.tag()));
+    assert!(last.continues(&segment) && !segment.continues(&last) && !segment.continues(&segment));
+}
+
+#[test]
+fn a_segment_is_no_block_and_must_be_able_to_grow() {
+    assert!(SignedHeader::parse(streamed(STREAM_GROUP, 0, true).as_bytes()).is_err());
+    for (len, spares) in [(STREAM_GROUP + 1, 0), (STREAM_GROUP / 8, 0), (STREAM_GROUP, 1)] {
+        assert!(SignedHeader::parse_any(streamed(len, spares, true).as_bytes()).is_err());
+        assert!(SignedHeader::parse(streamed(len, spares, false).as_bytes()).is_ok());
+    }
+}
+
 #[test]
 fn a_header_with_a_signer_is_no_longer_than_the_longest_without() {
     let (signer, key) = (Identity::from_secret([9; 32]), producer().key());
