@@ -86,10 +86,15 @@ impl Store {
         let read =
             |start| self.disk.read_parts(SEGMENTS, slice::from_ref(&(start..start + COPY_LEN)));
         let copies = [0, COPY_LEN].map(read);
-        if let [Err(error), Err(_)] = &copies
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            self.report_lacking(SEGMENTS, error);
+        let is_sound = |slot: usize| {
+            let mut both = copies.iter().flatten().filter_map(|copy| copy.chunks(SLOT).nth(slot));
+            both.any(|bytes| bytes == [0; SLOT] || Segment::parse(bytes, &self.owner).is_some())
+        };
+        match &copies {
+            [Err(error), _] if error.kind() == io::ErrorKind::NotFound => {}
+            [Err(error), Err(_)] => self.report_lacking(SEGMENTS, error),
+            _ if !(0..SLOTS).all(is_sound) => self.report_lacking(SEGMENTS, &"it is damaged"),
+            _ => {}
         }
         let longest = &mut self.segments.lock().longest;
         for (slot, bytes) in copies.iter().flatten().flat_map(|copy| copy.chunks(SLOT).enumerate())

@@ -56,6 +56,9 @@ fn one_bad_copy_loses_no_segment_and_two_are_reported() {
     assert_eq!(found(&disk), [segment(2, 2)]);
     disk.spoil_sectors("segments", 0..4096);
     assert_eq!(found(&disk), [segment(2, 2)]);
+    assert!(open(&disk).file_errors().is_empty());
+    disk.tamper("segments", |bytes| bytes[(32 << 10) + 600] ^= 1);
+    assert!(open(&disk).file_errors()[0].contains("`segments`: it is damaged"));
     disk.spoil_sectors("segments", 0..1 << 20);
     assert!(open(&disk).file_errors()[0].contains("`segments`"));
 }
