@@ -214,7 +214,7 @@ fn a_block_is_found_by_hash_and_its_beginning_is_not() {
     let beginning = net.meshes[FAR].beginning(ONE).unwrap().segment.name();
     let whole = BlockName { height: ONE, hash: BlockHash::of(&bytes) };
     for name in [beginning, whole] {
-        net.call(FAR, |mesh, now| _ = mesh.fetch(now, name));
+        net.call(FAR, |mesh, now| mesh.fetch(now, name));
     }
     net.run(500);
     net.build(PRODUCER, id, &bytes[HALF..]);
