@@ -3,6 +3,8 @@
 mod crashes;
 mod damage;
 #[cfg(test)]
+mod doubts;
+#[cfg(test)]
 mod epoch;
 mod fake_disk;
 #[cfg(test)]

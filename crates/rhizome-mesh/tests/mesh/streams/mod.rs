@@ -1,7 +1,9 @@
 //! Blocks that leave while they are built, from an honest producer.
 
+mod abuse;
 mod hostile;
 mod net;
+mod random;
 
 use bytes::Bytes;
 use rhizome_mesh::{BlockHash, BlockName, Height, PublishError};
