@@ -119,6 +119,8 @@ fn draw_feedback(rng: &mut SmallRng, header: &SignedHeader) -> Vec<u8> {
 fn no_header_or_feedback_of_a_hostile_producer_stops_an_honest_stream_or_stays_in_memory() {
     for_each_seed(|rng| {
         let (mut net, bytes) = (Net::new(*[0.0, 0.2].choose(rng).unwrap()), block(1, LEN));
+        // Otherwise it would take the drawn headers for its own.
+        net.deaf = Some(OTHER);
         let hostile = net.begin(OTHER, Height(2), &bytes[..HALF]);
         let honest = net.begin(PRODUCER, ONE, &bytes[..HALF]);
         let mut headers = vec![
