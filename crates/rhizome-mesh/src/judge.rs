@@ -15,6 +15,12 @@ use rhizome_wire::header::Header;
 pub trait Judge: Send + Sync {
     /// The verdict on one header.
     fn judge(&self, header: &Header) -> Admission;
+
+    /// Whether the judge is also shown the first [segment](Header::is_segment) of a stream, whose length and hash are
+    /// not its block's. Unless it relays that, the node takes the block only once it is whole.
+    fn judges_segments(&self) -> bool {
+        false
+    }
 }
 
 impl<F: Fn(&Header) -> Admission + Send + Sync> Judge for F {

@@ -233,7 +233,8 @@ fn parse_stream(
     let is_open = flags & IS_OPEN != 0;
     let can_grow = geometry.parity_count() == 0
         && geometry.block_len().is_multiple_of(Stream::GROUP * geometry.source_len());
-    if !flags & (IS_STREAMED | HAS_GROUPS) != 0 || (is_open && !can_grow) {
+    // Anybody can name itself as the signer, and the stream's true manifests would hold under such a header.
+    if flags & !IS_OPEN != IS_STREAMED | HAS_GROUPS || (is_open && !can_grow) {
         return Err(Malformed);
     }
     Ok(Some(Stream { nonce: take(rest)?, is_open }))

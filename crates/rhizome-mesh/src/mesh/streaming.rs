@@ -142,14 +142,8 @@ impl<B: Backend> Mesh<B> {
         segment: SignedHeader,
         born: Option<Time>,
     ) {
-        let Mesh { table, gate, .. } = self;
+        let is_of_use = self.has_use_for(&segment, born);
         let Multicast { transfers, around, out, .. } = &mut self.multicast;
-        let is_of_use = segment.fields().fits(table.roster())
-            && if table.is_own(&segment) {
-                table.lacks(segment.height()) && self.producer.streams.is_news(&segment)
-            } else {
-                table.has_use_for(&segment, born.is_some())
-            };
         let known = transfers.addressed(segment.height(), segment.tag());
         let is_taken = match known.and_then(|id| transfers.find_mut(id)) {
             Some(transfer) => is_of_use || transfer.acknowledge_header(now, from.slot, around),
@@ -158,7 +152,7 @@ impl<B: Backend> Mesh<B> {
         if !is_taken {
             answers::cancellation(now, from.slot, &segment, around, &mut out.uplink);
         } else if is_of_use {
-            gate.verify(from.id, segment, born, out);
+            self.gate.verify(from.id, segment, born, out);
         }
     }
 
@@ -170,11 +164,18 @@ impl<B: Backend> Mesh<B> {
         segment: SignedHeader,
         born: Option<Time>,
     ) {
+        if !self.has_use_for(&segment, born) {
+            return;
+        }
         let Mesh { table, multicast, .. } = self;
         if table.is_own(&segment) {
             // This node has lost its disk since.
             self.producer.streams.recall(segment);
-        } else if self.producer.is_signing(segment.height()) || !self.gate.admits(&segment, table) {
+        } else if table.stream(segment.height()).is_some() || self.gate.admits(&segment, table) {
+            table.follow_segment(now, segment, born, multicast);
+            self.follow_table(now);
+        } else {
+            table.bar_stream(&segment);
             if let Some(slot) = multicast.around.neighbours.slot_of(from) {
                 answers::cancellation(
                     now,
@@ -184,9 +185,19 @@ impl<B: Backend> Mesh<B> {
                     &mut multicast.out.uplink,
                 );
             }
-        } else if table.has_use_for(&segment, born.is_some()) {
-            table.follow_segment(now, segment, born, multicast);
-            self.follow_table(now);
         }
+    }
+
+    /// Whether a segment is worth the check of its signature. It never is again once that has held.
+    fn has_use_for(&self, segment: &SignedHeader, born: Option<Time>) -> bool {
+        let (table, height) = (&self.table, segment.height());
+        let is_news = if table.is_own(segment) {
+            table.lacks(height) && self.producer.streams.is_news(segment)
+        } else {
+            table.has_use_for(segment, born.is_some())
+                && !self.producer.is_signing(height)
+                && (table.stream(height).is_some() || self.gate.may_stream(segment, table))
+        };
+        is_news && segment.fields().fits(table.roster())
     }
 }

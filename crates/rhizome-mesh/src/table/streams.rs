@@ -112,12 +112,19 @@ impl Table {
         }
         let distance = self.position.distance(id.height);
         multicast.transfers.find_mut(id)?.grow(now, header.clone(), distance, &multicast.around);
-        let Entry { header: last, state, mut segments, .. } = self.entries.remove(&key)?;
+        let Entry { header: last, state, mut segments, dispute, .. } = self.entries.remove(&key)?;
         segments.push(last);
-        let segments = if header.is_segment() { segments } else { Vec::new() };
+        let (segments, dispute) =
+            if header.is_segment() { (segments, dispute) } else { (Vec::new(), Dispute::None) };
         self.entries.insert(
             key_of(header),
-            Entry { state, segments, was_missed: false, ..Entry::new(now, header.clone()) },
+            Entry {
+                state,
+                segments,
+                dispute,
+                was_missed: false,
+                ..Entry::new(now, header.clone())
+            },
         );
         self.changes.push_back(Change::Grown(id));
         Some(id)
@@ -145,12 +152,17 @@ impl Table {
         }
     }
 
-    /// Records that a stream has ended at this segment.
-    pub(super) fn record_broken(&mut self, segment: &SignedHeader) {
+    /// Takes no further stream of a segment's producer at its height.
+    pub fn bar_stream(&mut self, segment: &SignedHeader) {
         if self.broken.len() == MAX_BROKEN {
             self.broken.pop_first();
         }
         self.broken.insert((segment.height(), segment.fields().producer));
+    }
+
+    /// Records that a stream has ended at this segment.
+    pub(super) fn record_broken(&mut self, segment: &SignedHeader) {
+        self.bar_stream(segment);
         if !self.is_own(segment) {
             self.changes.push_back(Change::Event(Event::Discard { height: segment.height() }));
         }

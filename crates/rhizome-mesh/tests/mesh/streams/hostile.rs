@@ -1,9 +1,10 @@
 //! Streams whose producer signs what no honest one would.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rhizome_codec::Geometry;
-use rhizome_mesh::{Admission, BlockHash, Header, Height, Ristretto, SignedHeader, Stream};
+use rhizome_mesh::{Admission, BlockHash, Header, Height, Judge, Ristretto, SignedHeader, Stream};
 
 use super::net::{FAR, Net, OTHER, PRODUCER, block};
 use super::{GROUP, HALF, LEN, ONE};
@@ -107,6 +108,30 @@ fn empty_streams_at_every_height_take_little_room_and_delay_no_honest_block() {
     assert!(net.was_streamed(Height(2)));
     net.run(7000);
     assert_eq!(in_memory(&net), 0);
+}
+
+#[test]
+fn a_judge_of_segments_gives_one_verdict_on_a_stream() {
+    struct Counting(Admission, AtomicUsize);
+    impl Judge for Counting {
+        fn judge(&self, header: &Header) -> Admission {
+            self.1.fetch_add(header.is_segment().into(), Ordering::Relaxed);
+            if header.is_segment() { self.0 } else { Admission::Relay }
+        }
+        fn judges_segments(&self) -> bool {
+            true
+        }
+    }
+    for verdict in [Admission::Relay, Admission::Later, Admission::Ignore] {
+        let (mut net, bytes, judge) =
+            (Net::new(0.1), block(1, LEN), Arc::new(Counting(verdict, 0.into())));
+        net.meshes[FAR].set_judge(judge.clone());
+        net.begin(PRODUCER, ONE, &bytes);
+        assert_eq!(net.meshes[FAR].counters().innovative_bytes > 0, verdict == Admission::Relay);
+        net.publish(PRODUCER, ONE, &bytes);
+        net.expect_everywhere(ONE, &bytes, 500);
+        assert_eq!(judge.1.load(Ordering::Relaxed), 1);
+    }
 }
 
 #[test]
