@@ -142,6 +142,8 @@ fn a_node_takes_no_piece_of_a_stream_until_its_judge_agrees() {
     net.meshes[FAR].set_judge(Arc::new(judge));
     net.begin(PRODUCER, ONE, &bytes);
     assert!(net.hosts[2].chunks[&ONE].len() >= Stream::GROUP && in_memory(&net) == 0);
+    net.run(200);
+    assert!(net.meshes[2].beginning(ONE).is_some() && in_memory(&net) == 0);
     assert_eq!(net.meshes[FAR].counters().innovative_bytes, 0);
     net.publish(PRODUCER, ONE, &bytes);
     net.expect_everywhere(ONE, &bytes, 500);
