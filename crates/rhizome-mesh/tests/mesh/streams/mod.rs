@@ -1,7 +1,9 @@
 //! Blocks that leave while they are built, from an honest producer.
 
+mod abuse;
 mod hostile;
 mod net;
+mod random;
 
 use bytes::Bytes;
 use rhizome_mesh::{BlockHash, BlockName, Height, PublishError};
@@ -214,7 +216,7 @@ fn a_block_is_found_by_hash_and_its_beginning_is_not() {
     let beginning = net.meshes[FAR].beginning(ONE).unwrap().segment.name();
     let whole = BlockName { height: ONE, hash: BlockHash::of(&bytes) };
     for name in [beginning, whole] {
-        net.call(FAR, |mesh, now| _ = mesh.fetch(now, name));
+        net.call(FAR, |mesh, now| mesh.fetch(now, name));
     }
     net.run(500);
     net.build(PRODUCER, id, &bytes[HALF..]);
