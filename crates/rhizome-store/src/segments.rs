@@ -12,6 +12,7 @@
 //! - A segment counts until the ledger has a block at its height, or the floor has passed it.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::{io, slice};
 
 use bytes::{Buf, BufMut, Bytes};
@@ -43,6 +44,11 @@ impl Store {
     pub fn sign_segment(&self, segment: &Segment) -> io::Result<()> {
         let refusal = |why| Err(io::Error::new(io::ErrorKind::AlreadyExists, why));
         let Segments { longest, file } = &mut *self.segments.lock();
+        // A log in doubt may hold a block for the height. And an earlier release would ignore a new file, so the log's
+        // label must shut that release out first.
+        if file.is_none() || self.log_in_doubt.load(Ordering::SeqCst) {
+            self.make_room(&mut self.log.lock())?;
+        }
         longest.retain(|&height, _| self.ledger().is_unsigned(height));
         let known = longest.get(&segment.height);
         if !self.ledger().is_unsigned(segment.height)
@@ -74,8 +80,6 @@ impl Store {
         for (slot, segment) in longest.values() {
             copy[slot * SLOT..][..SLOT].copy_from_slice(&segment.to_bytes(&self.owner)?);
         }
-        // An earlier release would ignore the file, so the log's label must shut that release out first.
-        self.make_room(&mut self.log.lock())?;
         self.disk.replace(SEGMENTS, &copy.repeat(2))?;
         self.record_write(SEGMENTS, self.disk.sync_dir(""))?;
         self.disk.open(SEGMENTS)
