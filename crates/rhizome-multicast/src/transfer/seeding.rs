@@ -131,6 +131,21 @@ impl Seeding {
         }
     }
 
+    /// Takes in a stream's further generations.
+    pub fn grow(&mut self, geometry: Geometry) {
+        self.first_copies.resize(geometry.generations(), None);
+        self.claimed_early.resize(geometry.generations(), SlotSet::default());
+        self.unreceived.extend(self.sources..geometry.sources());
+        self.sources = geometry.sources();
+        self.set_usual_parity(0);
+    }
+
+    /// Sends so many parity generations even if no stripe fails.
+    pub fn set_usual_parity(&mut self, parity: usize) {
+        self.enough = self.sources + parity;
+        self.released = self.enough;
+    }
+
     /// How many generations, from the first, are to be sent.
     pub fn released(&self) -> usize {
         self.released

@@ -3,6 +3,8 @@
 mod crashes;
 mod damage;
 #[cfg(test)]
+mod doubts;
+#[cfg(test)]
 mod epoch;
 mod fake_disk;
 #[cfg(test)]
@@ -21,6 +23,8 @@ mod records;
 mod retention;
 #[cfg(test)]
 mod rivals;
+#[cfg(test)]
+mod segments;
 #[cfg(test)]
 mod slow_disk;
 
