@@ -2,7 +2,7 @@
 
 **Up to 32 manifests share a signature, and each still stands alone in its datagram.** A relay checks 10 signatures for a block of 8 MiB, and not 220.
 
-**A header is a segment of its block.** Only blocks of one segment are built. The rest of the format is fixed here and modelled, so that streaming needs no other.
+**A header is a segment of its block.** The rules for signing are modelled here. [Streaming](streaming.md) keeps them, and has a nonce in place of the offsets and digests below.
 
 ## The problem
 
@@ -61,7 +61,7 @@ Directories that 0.3.0 and the last build of format 7 had filled, with blocks of
 ## Segments
 
 A segment's header gives the length and the hash of the block **from its first byte to the segment's last**. So the last one names the block, and each says something about the bytes alone, however they were cut.
-Two more flags in the width's top bits are kept for this. Today a header with either is malformed.
+The first plan used two more flags in the width's top bits.
 
 | Flag | Meaning |
 |---|---|
