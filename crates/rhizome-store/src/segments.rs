@@ -12,6 +12,7 @@
 //! - A segment counts until the ledger has a block at its height, or the floor has passed it.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::{io, slice};
 
 use bytes::{Buf, BufMut, Bytes};
@@ -43,6 +44,11 @@ impl Store {
     pub fn sign_segment(&self, segment: &Segment) -> io::Result<()> {
         let refusal = |why| Err(io::Error::new(io::ErrorKind::AlreadyExists, why));
         let Segments { longest, file } = &mut *self.segments.lock();
+        // A log in doubt may hold a block for the height. And an earlier release would ignore a new file, so the log's
+        // label must shut that release out first.
+        if file.is_none() || self.log_in_doubt.load(Ordering::SeqCst) {
+            self.make_room(&mut self.log.lock())?;
+        }
         longest.retain(|&height, _| self.ledger().is_unsigned(height));
         let known = longest.get(&segment.height);
         if !self.ledger().is_unsigned(segment.height)
@@ -74,8 +80,6 @@ impl Store {
         for (slot, segment) in longest.values() {
             copy[slot * SLOT..][..SLOT].copy_from_slice(&segment.to_bytes(&self.owner)?);
         }
-        // An earlier release would ignore the file, so the log's label must shut that release out first.
-        self.make_room(&mut self.log.lock())?;
         self.disk.replace(SEGMENTS, &copy.repeat(2))?;
         self.record_write(SEGMENTS, self.disk.sync_dir(""))?;
         self.disk.open(SEGMENTS)
@@ -86,10 +90,15 @@ impl Store {
         let read =
             |start| self.disk.read_parts(SEGMENTS, slice::from_ref(&(start..start + COPY_LEN)));
         let copies = [0, COPY_LEN].map(read);
-        if let [Err(error), Err(_)] = &copies
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            self.report_lacking(SEGMENTS, error);
+        let is_sound = |slot: usize| {
+            let mut both = copies.iter().flatten().filter_map(|copy| copy.chunks(SLOT).nth(slot));
+            both.any(|bytes| bytes == [0; SLOT] || Segment::parse(bytes, &self.owner).is_some())
+        };
+        match &copies {
+            [Err(error), _] if error.kind() == io::ErrorKind::NotFound => {}
+            [Err(error), Err(_)] => self.report_lacking(SEGMENTS, error),
+            _ if !(0..SLOTS).all(is_sound) => self.report_lacking(SEGMENTS, &"it is damaged"),
+            _ => {}
         }
         let longest = &mut self.segments.lock().longest;
         for (slot, bytes) in copies.iter().flatten().flat_map(|copy| copy.chunks(SLOT).enumerate())
