@@ -187,6 +187,11 @@ impl Congestion {
         }
     }
 
+    /// Whether the process is kept waiting for a core again and again.
+    pub fn is_starved(&self, now: Time) -> bool {
+        self.stalls.is_starved(now)
+    }
+
     /// Takes in what the links have measured. Returns how many limits were cut.
     pub fn update(&mut self, now: Time, stats: &Slots<LinkStats>) -> u64 {
         self.updated_at = now;
