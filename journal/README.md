@@ -88,6 +88,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Bad pieces that nobody looked at](strays.md) | current | |
 | [Beliefs that never expired](beliefs.md) | current | |
 | [Eclipse](eclipse.md) | partly superseded | [slots that cannot be squatted](matching.md), [the survey](survey.md), [weak evidence](weak-evidence.md) |
+| [Catching up on a machine that is short of CPU](starved-catch-up.md) | current | |
 | [Starvation](starvation.md) | partly superseded | [twelve peers](twelve-peers.md), [unasked pieces](unasked-pieces.md) |
 | [The position](position.md) | partly superseded | [the watermark](watermark.md) |
 | [The window](window.md) | history | [the position](position.md), [the watermark](watermark.md) |
@@ -131,6 +132,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [The key of direct datagrams](direct-key.md) | current | |
 | [The API's token](api-token.md) | current | |
 | [The API's reserves](api-reserves.md) | current | |
+| [Why 0.4.0 took more memory](memory-0.4.md) | current | |
 | [Memory that creeps](memory-creep.md) | current | |
 | [The last third of the CPU, and the last 700 datagrams](last-third.md) | current | |
 

@@ -107,10 +107,4 @@ since the cut and the cure each took up to 10 s to reach all machines. Then the 
 
 `right-bytes`, `once`, `clean`, `cut-off`, `fair` and `catch-up` held, and all 55 blocks were confirmed. The slowest of 1,865 recoveries took 56.7 s.
 **`on-time` and `recovers` broke badly.** The p99 was 3.7 s, and 18 s in the two continents that had been cut off. The other three had 1,393 to 1,415 ms.
-For a block published 22 s after the cure, a tenth of the returning nodes still needed 5.8 s or more.
-
-## The question for 90 real nodes
-
-Returning nodes pull what they missed at their line's rate, which crowded machines cannot follow. The slowest finished a dozen blocks all in one second, after 15 s of nothing much.
-The simulator shows only a trace of this: on a fifth of a core, the worst block from 6 s after a cut of 22 s takes 1.8 s. It has no tunnel, and its nodes do not share a machine.
-Does a starved node recover sooner if it pulls less at once, lets unfinished live blocks go first, or serves others more slowly? Thirty machines in two regions should do.
+For a block published 22 s after the cure, a tenth of the returning nodes still needed 5.8 s or more. [A starved node now catches up more slowly](starved-catch-up.md).

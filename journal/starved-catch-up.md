@@ -1,0 +1,41 @@
+# Catching up on a machine that is short of CPU
+
+**A starved node now pulls and serves missed blocks more slowly. After a partition its live blocks stay on time, and catching up takes 25 s where it took 15.**
+
+## The problem
+
+Among [1,499 real nodes](three-thousand.md#with-faults), live blocks took up to 42 s in two continents that had been cut off.
+
+Returning nodes pull what they missed at their line's rate, which crowded machines cannot follow. The slowest finished a dozen blocks all in one second, after 15 s of nothing much.
+The simulator shows only a trace of this: on a fifth of a core, the worst block from 6 s after a cut of 22 s takes 1.8 s. It has no tunnel, and its nodes do not share a machine.
+Does a starved node recover sooner if it pulls less at once, lets unfinished live blocks go first, or serves others more slowly? Thirty machines in two regions should do.
+
+## The options
+
+91 real nodes ran on 31 machines, with three relays on two cores and 30 % loss. The 48 in Asia were cut off for 24 s. The times are theirs, for the 19 blocks from 8 s after the cure on: 912 deliveries.
+Each row is one run, in their order. A node is *starved* while its timers are often 10 ms late, as the rate controller already reckons.
+
+- **Window:** it pulls about 64 generations at once from all neighbours together. Otherwise it pulls 16 or more from each.
+- **Yield:** it pulls nothing while any live block is unfinished, without the bounds of rule K6.
+- **Gap:** it leaves so long between two bursts of the background class.
+
+| Rule | p50 | p99 | Max, s | Over 1.5 s | Caught up: median, slowest, s | Dropped by sockets |
+|---|--:|--:|--:|--:|--:|--:|
+| Window | 0.98 | 5.13 | 10.53 | 59 | 20, 24 | 3,330 |
+| None | 0.90 | 4.17 | 6.81 | 128 | 14, 18 | 115,175 |
+| Window and yield | 0.94 | 2.07 | 4.11 | 52 | 17, 24 | 47,709 |
+| Window, yield and a gap of 6 ms | 0.95 | 1.27 | 1.36 | 0 | 31, 35 | 341 |
+| A gap of 6 ms | 1.11 | 1.47 | 2.09 | 7 | 42, 49 | 7,449 |
+| Window and a gap of 6 ms | 1.02 | 1.32 | 1.49 | 0 | 34, 39 | 7,391 |
+| None | 0.94 | 2.54 | 3.59 | 66 | 16, 16 | 8,534 |
+| **Window and a gap of 3 ms** | 0.95 | 1.24 | 1.35 | 0 | 25, 26 | 177 |
+
+We had guessed that pulling was the trouble. Serving mattered more: the uplink puts live blocks first, but on an idle line that holds nothing back, and the cores go to whoever asks.
+The yield added little, and would let a producer stop catch-up by signing headers, so it is left out. [The patch](../prototypes/starved-catch-up.patch) has all three.
+
+## The cost, and what is not known
+
+`catch-up` and `on-time` pull apart here. At these rates a starved node makes up about 30 blocks of 8 MiB in 60 s, where it made up about 50, and 64 are promised. We chose the live blocks.
+A node with CPU to spare is not affected.
+
+The chosen row is a single run, of the patch. The gap is a constant that suits these machines, and slower ones may need more. The run of 1,499 nodes was not repeated.
