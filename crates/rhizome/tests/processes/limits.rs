@@ -93,13 +93,19 @@ fn idle_readers_leave_room_for_the_main_job() {
 fn a_node_with_no_file_left_says_that_it_is_busy() {
     let network = Network::ready(1);
     let node = &network.nodes[0];
-    let first_free =
-        || (0..).find(|fd| fs::read_link(format!("/proc/{}/fd/{fd}", node.pid())).is_err());
-    // This connection stays, and the files of earlier ones have been closed by the time that it is answered.
-    let mut kept = hold(node, WATCH);
-    next_line(&mut kept, "HTTP");
-    // The store opens a folder for a moment now and then.
-    limit(node, Resource::Nofile, (0..100).filter_map(|_| first_free()).min().unwrap());
+    let is_open = |fd: u64| fs::read_link(format!("/proc/{}/fd/{fd}", node.pid())).is_ok();
+    // The limit is on the files' numbers. So connections fill any holes, or it could take the spare file away too.
+    let mut kept = Vec::new();
+    let first_free = loop {
+        kept.push(hold(node, WATCH));
+        next_line(kept.last_mut().unwrap(), "HTTP");
+        // The store opens a folder for a moment now and then.
+        let free = (0..100).filter_map(|_| (0..).find(|&fd| !is_open(fd))).min().unwrap();
+        if !(free..free + 16).any(is_open) {
+            break free;
+        }
+    };
+    limit(node, Resource::Nofile, first_free);
     assert_eq!(crowd(node, WATCH, 50).0, [(503, 50)].into());
     limit(node, Resource::Nofile, 1024);
     crate::network::eventually("it takes streams again", || {
