@@ -39,3 +39,4 @@ The yield added little, and would let a producer stop catch-up by signing header
 A node with CPU to spare is not affected.
 
 The chosen row is a single run, of the patch. The gap is a constant that suits these machines, and slower ones may need more. The run of 1,499 nodes was not repeated.
+The simulated case gains little: its worst block takes 1,697 ms for 1,787. So `nodes_that_share_their_cores_recover_from_a_partition` is expected to fail.

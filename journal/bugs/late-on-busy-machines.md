@@ -22,6 +22,8 @@ now charges no sender for being late with it. Seeds 1 to 17 take 1,285 to 1,418 
 
 **Test.** In `crates/rhizome-lab/tests/simulator/limits.rs`, `nodes_that_share_their_cores_are_on_time` gives each node a sixth, and passes. `nodes_with_an_eighth_of_a_core_each_are_on_time` is expected to fail.
 
+After a partition, [catching up takes the cores](../starved-catch-up.md) that live blocks need. That is partly cured, and has a test that is expected to fail.
+
 **Cost.** None.
 
 **Still open.** Nodes that share cores deliver late. Give each node the cores that [the guide](../../docs/operating.md) asks for.

@@ -224,6 +224,13 @@ fn nodes_with_an_eighth_of_a_core_each_are_on_time() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke recovers")]
+fn nodes_that_share_their_cores_recover_from_a_partition() {
+    assert_kept("recovers", &["crowded-partition"]);
+}
+
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
 #[should_panic(expected = "broke on-time")]
 fn a_producer_with_many_hostile_first_hops_is_on_time() {
     assert_kept("on-time", &["hostile-first-hops"]);
