@@ -65,3 +65,11 @@ fn fault_mixes_hold_with_their_blocks_streamed() {
         possible.map_or_else(Vec::new, |scenario| judged(scenario).breaches())
     });
 }
+
+#[test]
+fn a_second_try_takes_no_thirteenth_peer() {
+    let crash = scenario(include_str!("../../../../scenarios/producer-crash.toml"));
+    assert_none_breaks(1..=3, |&seed| {
+        judged(&Scenario { nodes: 24, build_s: Some(0.15), seed, ..crash.clone() }).breaches()
+    });
+}

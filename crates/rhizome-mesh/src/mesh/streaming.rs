@@ -175,7 +175,7 @@ impl<B: Backend> Mesh<B> {
             table.follow_segment(now, segment, born, multicast);
             self.follow_table(now);
         } else {
-            table.bar_stream(&segment);
+            table.bar_stream(&segment, Vec::new());
             if let Some(slot) = multicast.around.neighbours.slot_of(from) {
                 answers::cancellation(
                     now,

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rhizome_link::Time;
+use rhizome_link::{PeerId, Time};
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::event::{Beginning, Event};
 use rhizome_multicast::evidence::Equivocation;
@@ -43,7 +43,7 @@ impl Table {
             None => {
                 is_live
                     && self.lacks(segment.height())
-                    && !self.broken.contains(&(segment.height(), segment.fields().producer))
+                    && !self.broken.contains_key(&(segment.height(), segment.fields().producer))
                     && self.crowded_out_by(segment).is_none_or(|lowest| lowest < segment.height())
             }
         }
@@ -152,18 +152,18 @@ impl Table {
         }
     }
 
-    /// Takes no further stream of a segment's producer at its height.
-    pub fn bar_stream(&mut self, segment: &SignedHeader) {
+    /// Takes no further stream of a segment's producer at its height. The block there inherits these `peers`.
+    pub fn bar_stream(&mut self, segment: &SignedHeader, peers: Vec<PeerId>) {
         if self.broken.len() == MAX_BROKEN {
             self.broken.pop_first();
         }
-        self.broken.insert((segment.height(), segment.fields().producer));
+        self.broken.insert((segment.height(), segment.fields().producer), peers);
     }
 
-    /// Records that a stream has ended at this segment.
-    pub(super) fn record_broken(&mut self, segment: &SignedHeader) {
-        self.bar_stream(segment);
-        if !self.is_own(segment) {
+    /// Records that a stream has ended before its last header.
+    pub(super) fn record_broken(&mut self, Entry { header: segment, former_peers, .. }: Entry) {
+        self.bar_stream(&segment, former_peers);
+        if !self.is_own(&segment) {
             self.changes.push_back(Change::Event(Event::Discard { height: segment.height() }));
         }
     }
