@@ -76,5 +76,5 @@ Review found the last five. Each now has a test in `crates/rhizome-mesh/tests/me
 
 - Parity comes with the last header, so a beginning waits for its worst tree.
 - Every group gets its own segment if the disk keeps up. Among 150 nodes that took the datagrams with headers from 30 to 68 a block, and those with feedback from 392 to 533. Longer segments while the uplink has a backlog were not tried.
-- A block that goes whole after a broken stream reuses none of its pieces. It does inherit the stream's peers: without that, two of three simulated power losses gave a node a thirteenth.
+- A block that goes whole after a broken stream reuses none of its pieces. It does inherit the stream's peers: without that, six of nine simulated power losses gave a node [a thirteenth](bugs/k09-more-than-twelve-peers.md), and now one does.
 - Peers are scored only once the last header has come, so one that withholds a stream which then breaks off goes free.

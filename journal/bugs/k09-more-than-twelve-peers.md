@@ -30,3 +30,6 @@ Letting it take the place of a peer that has left would not lower the count, whi
 Draw 400397 and the polluter's run both still broke. In the first the asker had been refused for the 4 s of the block's life, and so was stuck anyway.
 In the second it had one neighbour left, which had served twelve. That neighbour saw just what an honest node would send after losing all its others, so it had to serve it.
 
+
+**After a broken stream.** In `producer-crash.toml` with 24 nodes and `build_s = 0.15`, one of nine simulated seeds gives one node a thirteenth peer for the second try. The cause was not traced.
+`nor_does_it_on_the_next_seed` in `crates/rhizome-lab/tests/simulator/streams.rs` expects that.

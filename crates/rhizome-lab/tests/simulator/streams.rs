@@ -66,10 +66,21 @@ fn fault_mixes_hold_with_their_blocks_streamed() {
     });
 }
 
+fn crash_in_mid_stream(seed: u64) -> Vec<String> {
+    let crash = scenario(include_str!("../../../../scenarios/producer-crash.toml"));
+    judged(&Scenario { nodes: 24, build_s: Some(0.15), seed, ..crash }).breaches()
+}
+
 #[test]
 fn a_second_try_takes_no_thirteenth_peer() {
-    let crash = scenario(include_str!("../../../../scenarios/producer-crash.toml"));
-    assert_none_breaks(1..=3, |&seed| {
-        judged(&Scenario { nodes: 24, build_s: Some(0.15), seed, ..crash.clone() }).breaches()
-    });
+    assert_none_breaks(1..=3, |&seed| crash_in_mid_stream(seed));
+}
+
+/// Open. See `journal/bugs/k09-more-than-twelve-peers.md`. Any other breach still fails this.
+#[test]
+#[should_panic(expected = "the known thirteenth peer")]
+fn nor_does_it_on_the_next_seed() {
+    let breaches = crash_in_mid_stream(4);
+    assert!(breaches.iter().all(|breach| breach.starts_with("neighbours:")), "{breaches:#?}");
+    assert!(breaches.is_empty(), "the known thirteenth peer");
 }

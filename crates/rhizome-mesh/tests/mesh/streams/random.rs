@@ -116,7 +116,7 @@ fn draw_feedback(rng: &mut SmallRng, header: &SignedHeader) -> Vec<u8> {
 }
 
 #[test]
-fn no_header_or_feedback_of_a_hostile_producer_stops_an_honest_stream_or_stays_in_memory() {
+fn no_header_or_feedback_of_a_hostile_producer_stops_an_honest_stream_or_keeps_its_own_open() {
     for_each_seed(|rng| {
         let (mut net, bytes) = (Net::new(*[0.0, 0.2].choose(rng).unwrap()), block(1, LEN));
         // Otherwise it would take the drawn headers for its own.
