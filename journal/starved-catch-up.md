@@ -36,7 +36,7 @@ The yield added little, and would let a producer stop catch-up by signing header
 ## The cost, and what is not known
 
 `catch-up` and `on-time` pull apart here. At these rates a starved node makes up about 30 blocks of 8 MiB in 60 s, where it made up about 50, and 64 are promised. We chose the live blocks.
-A node with CPU to spare is not affected.
+A starved node's fetches by hash have the same limits, and were not measured. A node with CPU to spare is not affected.
 
 The chosen row is a single run, of the patch. The gap is a constant that suits these machines, and slower ones may need more. The run of 1,499 nodes was not repeated.
 The simulated case gains little: its worst block takes 1,697 ms for 1,787. So `nodes_that_share_their_cores_recover_from_a_partition` is expected to fail.

@@ -59,6 +59,9 @@ With a build of 300 ms, `lean.toml` gave 1.271, and no promise broke in it, in `
 `isolated` held against the `spammer`, and against the `evictor` and the `herald` when a patch, which we did not keep, made their duds segments. No simulated attacker sends streams that are full of real pieces.
 Three runs of whole blocks had the same digest before and after.
 
+On the measured map, [three seeds](../docs/testing.md#streamed-blocks) took 375 to 384 ms after the last byte, against an aim of 400. **Forty real nodes miss it, with 427, 518 and 418 ms.** We have not explained the 518.
+Their whole blocks took 752, 730 and 699 ms, and 751, 753 and 708 before streaming was built. A first try on eight cores was bound by the machine, and showed nothing.
+
 ## What went wrong
 
 Review found the last five. Each now has a test in `crates/rhizome-mesh/tests/mesh/streams/`.
@@ -74,6 +77,7 @@ Review found the last five. Each now has a test in `crates/rhizome-mesh/tests/me
 
 ## What is left
 
+- `Transport` and the Python client cannot stream, and the file of segments has no fuzz target.
 - Parity comes with the last header, so a beginning waits for its worst tree.
 - Every group gets its own segment if the disk keeps up. Among 150 nodes that took the datagrams with headers from 30 to 68 a block, and those with feedback from 392 to 533. Longer segments while the uplink has a backlog were not tried.
 - A block that goes whole after a broken stream reuses none of its pieces. It does inherit the stream's peers: without that, six of nine simulated power losses gave a node [a thirteenth](bugs/k09-more-than-twelve-peers.md), and now one does.
