@@ -102,6 +102,8 @@ def readers(h: History) -> Verdict:
             yield f"{h.when(row)} said `whole` of a block at {row['height']} that it never delivered"
         if end["event"] == "error" and row["height"] >= h.oldest_kept(row["t"]):
             yield f"{h.when(row)} ended a reader of {row['height']} above the watermark: {end}"
+    if not any(row["end"]["event"] == "withdrawn" for row in h.of["early"]):
+        yield "no reader met a withdrawal"
     ended = {(row["node"], row["height"]) for row in h.of["early"] if row["end"]["event"] in ("whole", "error")}
     yield from (f"the reader of {height} at node {node} never ended" for node in h.honest for height in h.first_put if (node, height) not in ended)
     return str(dict(Counter(row["end"]["event"] + " with bytes" * bool(row["size"]) for row in h.of["early"])))

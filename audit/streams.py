@@ -183,8 +183,9 @@ class Streams(Storm):
         height = self.next_height()
         self.journal.note("forgotten", height=height)
         block = self.build(height, (4, 2 * MIB))
-        self.stream(height, block, "publish", 3, MIB, lambda: self.crash(self.owner(height), "empty"))
-        time.sleep(5)
+        self.stream(height, block, "publish", 3, MIB, lambda: False)
+        time.sleep(8)  # While its neighbours carry the stream, they would remind it.
+        self.crash(self.owner(height), "empty")
         self.settle(height, [self.build(height, (5, 2 * MIB)), block], self.dice)
 
     def tell(self) -> None:
