@@ -199,6 +199,7 @@ class Streams(Storm):
         self.phase("limits")
         self.overstay()
         self.forget()
+        time.sleep(60)  # The wiped node has so long to catch up, and the burst below would prune its blocks within seconds.
         self.phase("pruning")
         for _ in range(165):
             self.sign(height := self.next_height(), self.build(height, (100 + height, 100)))
