@@ -40,3 +40,8 @@ A starved node's fetches by hash have the same limits, and were not measured. A 
 
 The chosen row is a single run, of the patch. The gap is a constant that suits these machines, and slower ones may need more. The run of 1,499 nodes was not repeated.
 The simulated case gains little: its worst block takes 1,697 ms for 1,787. So `nodes_that_share_their_cores_recover_from_a_partition` is expected to fail.
+
+## The question for 490 real nodes
+
+The worst case among 1,499 nodes was at the slowest of 88 machines that had been cut off, and there catching up already took 56.7 s. Thirty machines had none so slow.
+Does the rule cure such machines, or break `catch-up` on them? That needs as many machines behind the cut, the same faults, and both builds in turns.
