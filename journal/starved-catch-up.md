@@ -1,6 +1,6 @@
 # Catching up on a machine that is short of CPU
 
-**A starved node now pulls and serves missed blocks more slowly. After a partition its live blocks stay on time, and catching up takes 25 s where it took 15.**
+**A starved node now pulls and serves missed blocks more slowly. After a partition that kept 91 nodes on time. Among 487 it only shortened the tail, and a third of the deliveries were still late.**
 
 ## The problem
 
@@ -45,3 +45,18 @@ The simulated case gains little: its worst block takes 1,697 ms for 1,787. So `n
 
 The worst case among 1,499 nodes was at the slowest of 88 machines that had been cut off, and there catching up already took 56.7 s. Thirty machines had none so slow.
 Does the rule cure such machines, or break `catch-up` on them? That needs as many machines behind the cut, the same faults, and both builds in turns.
+
+**It does neither.** 487 real nodes ran on 163 machines, with kills and pauses. The 264 in Asia were cut off for 22 s, and the producer was killed 7 s after the cure.
+The times are theirs, for blocks 42 to 55: 3,696 deliveries. The first run met cold memory. The builds differ in more than this rule.
+
+| Build | p50 | p99 | Max, s | Over 1.5 s | Caught up: median, slowest, s | Dropped by sockets | The checker's p99 of the whole run, s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `304aa6ea`, with the rule | 1.15 | 9.6 | 17.8 | 1,336 | 18, 32 | 791,000 | 13.4 |
+| `113973e5` | 1.17 | 14.8 | 24.8 | 1,234 | 17, 38 | 2,022,000 | 3.1 |
+| `304aa6ea` | 1.14 | 8.7 | 27.7 | 1,110 | 17, 43 | 757,000 | 1.8 |
+| `113973e5` | 1.09 | 16.9 | 44.0 | 973 | 15, 69 | 1,849,000 | 10.2 |
+
+`on-time` and `recovers` broke in all four, and `catch-up` in the last. All 26,235 deliveries of each run had the right bytes. We have not traced why the last column swings so.
+
+We keep the rule, since the tail is two fifths shorter and the slowest node catches up sooner. But a tenth more deliveries are late, and the smaller test flattered it.
+A gap that follows what the cores manage is the next thing to try.
