@@ -5,6 +5,20 @@
 **A second checker, with a network and a client of its own, found false gaps, a collapse when short of CPU and other faults that the lab had passed.** This
 entry lists what each audit found, and every rule or test that was changed afterwards. The newest comes first.
 
+## The audit of streams
+
+It played `304aa6ea` on a machine that had almost no idle CPU, and added `streams.py`, `stream_power.py` and promises 191 to 202. No promise of streams broke.
+`storm` held with the seeds 786791888 and 475518982, and `streams.py` with 937944139 for one producer and 65558647 for three.
+
+| What it found | What is known |
+|---|---|
+| In `throng` the follower lost its disk, and was ready only 67 s after the heal, once the load had ended. | In 60 s it delivered 252 blocks to a member's 716, and only 2 in the first 20 s. It reported gaps, and never said "ready" falsely. [Slower pulls on starved nodes](starved-catch-up.md) may be the cause. That is not shown. |
+| In `islands`, fetches by hash just after a start and a heal took 3.1 and 3.4 s. | The limit is 3 s. Not traced, and the same change may be the cause. |
+| `returns` and `islands` failed *caught_up*, `chores` lost a trace, and one disk story forgot a ban. | All three were known. |
+
+**One story was changed after it had failed.** In a trial on `293896f6`, `streams.py` put 165 small blocks in 5 s, from 2 s after it had wiped the producer. That pruned nine blocks which the producer had yet to fetch, so it reported gaps and failed *catch_up*.
+The promise gives it 60 s, at one block in 2 s. The burst now comes 60 s later, the check is the same, and a second reader found the story as strict.
+
 ## The audit of 0.4.0
 
 It played `29bd2b0d`, and added `extremes.py` and promises 176 to 190. No story or check was changed, and none was run twice on this commit.
