@@ -12,7 +12,7 @@ It played `304aa6ea` on a machine that had almost no idle CPU, and added `stream
 
 | What it found | What is known |
 |---|---|
-| In `throng` the follower lost its disk, and was ready only 67 s after the heal, once the load had ended. | In 60 s it delivered 252 blocks to a member's 716, and only 2 in the first 20 s. It reported gaps, and never said "ready" falsely. [Slower pulls on starved nodes](starved-catch-up.md) may be the cause. That is not shown. |
+| In `throng` the follower lost its disk, and was ready only 67 s after the heal, once the load had ended. | In 60 s it delivered 252 blocks to a member's 716, and only 2 in the first 20 s. It reported gaps, and never said "ready" falsely. [Slower pulls on starved nodes](starved-catch-up.md) may be the cause, but runs side by side with `113973e5`, which lacks them, showed no difference. With two of each at once, none got as far as its first fault. With one of each, both held. |
 | In `islands`, fetches by hash just after a start and a heal took 3.1 and 3.4 s. | The limit is 3 s. Not traced, and the same change may be the cause. |
 | `returns` and `islands` failed *caught_up*, `chores` lost a trace, and one disk story forgot a ban. | All three were known. |
 
