@@ -9,6 +9,9 @@ A rule that goes by the measured rate gained nothing on a quiet machine, and was
 In one overloaded `storm` a node reported 17 gaps for real blocks, after an absence of 113 to 121 blocks by the audit's count. The gaps were true: it had delivered none of them, and each had 158 to 172 newer blocks above it.
 Between two pauses it ran for 4 s and delivered only five blocks, and at the end all five of its new links timed out at once. That stall was not traced.
 
+At `304aa6ea`, in an overloaded `throng`, a wiped follower was ready only after 67 s, and reported many blocks as gaps. [That is untraced](../audits.md), and has no test of its own.
+The slower catch-up of starved nodes was neither shown to be the cause nor ruled out.
+
 **Cause.** A block costs each node a fixed amount of [CPU time](../cpu.md), which the envelope does not mention. The audit's cases were not traced.
 
 **Fix.** None. The cures for [a starved node](starved-node-falls-behind.md) do not help here: on a sixth of a core each, the p99 of eight simulated seeds is 1,603 to 1,887 ms, and was 1,570 to 1,823.
