@@ -31,7 +31,23 @@ None of the rejected options was built.
 - An operator's `api_token_file` guards reads too. Behind a proxy every request comes from loopback, so opening reads would have exposed those nodes at the upgrade.
 - That token also beats `api_open`, which is the safe reading of two settings that disagree.
 
+## Proof before the token
+
+The 401's proof never changed, so a program that took a stopped node's port could repeat it. A token from the settings went out with no proof at all ([B62](bugs/b62-token-goes-to-a-stranger.md)).
+
+| Option | Verdict |
+|---|---|
+| A Unix socket in the data directory | No. It does nothing for an operator's token, or for a client of another user. |
+| A proof over the client's random challenge | Not alone. A listener on `[::1]` relays it to the node on `127.0.0.1`. |
+| That, and the node's address | Not alone. A squatter keeps the client's connection, frees the port, and relays once the node is back. |
+| That, and both ends of the connection, with the token sent on the same connection | Chosen. No second connection can have the same two ends. |
+
+Only the last was built. The command has a transport of its own that never dials twice, because a pool would silently reconnect between the proof and the token.
+
+- A proof would let a stranger try guesses of an operator's token offline. So such a node answers only a challenge that carries a MAC under the token. A squatter does get that MAC, where it got the token before.
+- A tunnel is a relay, and nothing tells it from a thief. The user vouches for one by a URL, or by naming both the address and the token's file. It must still pass on a fresh proof.
+- The 401 keeps its old proof, for the lab's recorder and for clients that follow 0.4.0's manual.
+
 ## Still open
 
-A program that takes the port of a stopped node gets the token from the next client that publishes. Only TLS or a Unix socket would prevent that.
-Our clients do not send the node's own token with reads, because `watch` dials a stopped node twice a second.
+`curl` and the lab's recorder ask for no fresh proof, so a program that takes the port of a stopped node gets the token from them.

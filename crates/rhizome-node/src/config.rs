@@ -153,7 +153,8 @@ pub struct ApiConfig {
     pub address: SocketAddr,
     /// The bearer token that every request under `/v1` and `/metrics` must carry.
     pub token: Option<String>,
-    /// Without a `token`, the API makes one and keeps it here. Only calls that sign or change something need that one.
+    /// Without a `token`, the API makes one and keeps it here. Only messages, and calls that sign or change something, need
+    /// that one.
     pub own_token: TokenFile,
     /// Without a `token`, takes those calls from anybody on loopback.
     pub open: bool,
@@ -411,6 +412,15 @@ pub(crate) fn check_first_height(roster: &Roster, ledger: &Ledger) -> Result<(),
 }
 
 impl ApiConfig {
+    /// Where the node last served its API. The settings may say otherwise by now, as when the node has left the roster.
+    pub fn last_address(&self) -> Option<SocketAddr> {
+        fs::read_to_string(self.address_file()).ok()?.trim().parse().ok()
+    }
+
+    pub(crate) fn address_file(&self) -> PathBuf {
+        self.own_token.0.with_file_name("api-address")
+    }
+
     pub(crate) fn check(&self) -> Result<(), ConfigError> {
         match &self.token {
             None if !self.address.ip().is_loopback() => Err(ConfigError::TokenNeeded(self.address)),

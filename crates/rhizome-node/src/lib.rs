@@ -37,6 +37,7 @@ mod config;
 mod docket;
 mod error;
 mod evidence;
+mod introduction;
 mod layout;
 mod membership;
 mod node;
@@ -56,13 +57,14 @@ mod votes;
 #[cfg(all(fuzzing, feature = "http"))]
 pub use api::fuzz::check as fuzz_api;
 #[cfg(feature = "http")]
-pub use api::{Api, RETRY_AFTER};
+pub use api::{Api, BLOCK_HEADER, RETRY_AFTER};
 pub use archive::Wanted;
 pub use beginning::{Beginning, Early};
 pub use config::{ApiConfig, Config, Settings};
 pub use docket::{Question, QuestionId, Questions};
 pub use error::{BlockError, ConfigError, LiftError, ReloadError, StartError};
 pub use evidence::{Case, CaseError};
+pub use introduction::{Challenge, Ends, Introduction};
 pub use layout::{LaidOutNode, Layout, LayoutError, NodePlan, write_key_file};
 pub use membership::ReloadOptions;
 pub use node::{Deliveries, Node};

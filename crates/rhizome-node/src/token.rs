@@ -11,6 +11,7 @@ use sha2::{Digest, Sha256};
 
 const FILE_NAME: &str = "api-token";
 const HEX_DIGITS: usize = 64;
+const SPARE_NAMES: u32 = 8;
 
 /// The file in a data directory that holds the token which the node has made.
 #[derive(Clone, Debug)]
@@ -18,8 +19,8 @@ pub struct TokenFile(pub PathBuf);
 
 /// What a 401 says of the node's [`TokenFile`], so that a client which knows only the address can find it.
 ///
-/// Any local program can listen on a port and name any file. The proof shows that whoever listens at that address
-/// has had the token already, so sending the token there gives nothing away.
+/// The proof shows only that a node with this token has listened at that address. A program that takes the port later can
+/// repeat it, which it cannot do with an [`Introduction`](crate::Introduction).
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct TokenHint {
     /// The file's absolute path.
@@ -32,6 +33,23 @@ impl TokenFile {
     /// The file of the node with this data directory.
     pub fn in_data_dir(data_dir: &Path) -> Self {
         Self(data_dir.join(FILE_NAME))
+    }
+
+    /// The file that a listener has named, unless no node would keep its token there.
+    pub fn named(path: &Path) -> Option<Self> {
+        (path.file_stem()? == FILE_NAME).then(|| Self(path.into()))
+    }
+
+    /// This file, or `api-token.spare1` and so on while the name is damaged, so that it can be neither read nor replaced.
+    pub fn or_spare(self) -> Self {
+        let is_usable = |path: &PathBuf| match fs::symlink_metadata(path) {
+            Ok(found) => !found.is_dir(),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        };
+        let spares =
+            (1..=SPARE_NAMES).map(|number| self.0.with_extension(format!("spare{number}")));
+        let usable = std::iter::once(self.0.clone()).chain(spares).find(is_usable);
+        usable.map_or(self, Self)
     }
 
     /// The token. A file with anything else is an error.
@@ -76,10 +94,8 @@ impl TokenHint {
     /// The token to send to `address`. `None` if this user cannot read it, or the hint is not that of a node which
     /// listens there.
     pub fn token_for(&self, address: SocketAddr) -> Option<String> {
-        if !address.ip().is_loopback() || !self.token_file.ends_with(FILE_NAME) {
-            return None;
-        }
-        let token = TokenFile(self.token_file.clone()).read().ok()?;
+        let file = TokenFile::named(&self.token_file).filter(|_| address.ip().is_loopback())?;
+        let token = file.read().ok()?;
         (proof(&token, address) == self.token_proof).then_some(token)
     }
 }

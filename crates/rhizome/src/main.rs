@@ -1,7 +1,6 @@
 //! The `rhizome` command.
 #![warn(clippy::print_stdout, reason = "it panics on a closed pipe; use `output::stdout`")]
 
-mod address;
 mod client;
 mod commands;
 mod heap;
@@ -61,7 +60,7 @@ fn main() -> ExitCode {
         Command::Completions(args) => commands::completions::run(args),
     };
     outcome.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        eprintln!("error: {}", output::printable(&format!("{error:#}")));
         ExitCode::from(2)
     })
 }

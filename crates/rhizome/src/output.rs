@@ -2,6 +2,8 @@
 
 use std::io::{self, Write};
 
+use rhizome_node::MemberName;
+
 /// Discards what a reader that has gone, such as `head -1`, no longer wants. The command still does
 /// its work and exits with its own code.
 struct IgnoreClosed<W>(W);
@@ -12,6 +14,11 @@ pub fn stdout() -> impl Write {
 
 pub fn stderr() -> impl Write {
     IgnoreClosed(io::stderr())
+}
+
+/// For text that may quote a stranger's file, or whatever answers at an address.
+pub fn printable(text: &str) -> String {
+    text.replace(|char| char != '\n' && MemberName::is_control(char), " ")
 }
 
 impl<W: Write> Write for IgnoreClosed<W> {

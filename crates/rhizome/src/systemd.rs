@@ -43,5 +43,11 @@ fn notify(states: &[NotifyState]) -> io::Result<()> {
     let socket = UnixDatagram::unbound()?;
     socket.set_nonblocking(true)?;
     let message = String::from_iter(states.iter().map(|state| format!("{state}\n")));
+    #[cfg(target_os = "linux")]
+    if let Some(name) = path.as_encoded_bytes().strip_prefix(b"@") {
+        use std::os::linux::net::SocketAddrExt;
+        let address = std::os::unix::net::SocketAddr::from_abstract_name(name)?;
+        return socket.send_to_addr(message.as_bytes(), &address).map(drop);
+    }
     socket.send_to(message.as_bytes(), path).map(drop)
 }

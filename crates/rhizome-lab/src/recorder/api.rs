@@ -244,11 +244,9 @@ impl Api {
     }
 
     fn get(&self, path: &str, limit: Option<Duration>) -> Result<Response<Body>, ureq::Error> {
-        self.authorised(self.agent.get(self.url(path)))
-            .config()
-            .timeout_global(limit)
-            .build()
-            .call()
+        let is_private = path.starts_with("/v1/messages/");
+        let token = if is_private { self.token_for_changes() } else { self.token.clone() };
+        bearing(self.agent.get(self.url(path)), token).config().timeout_global(limit).build().call()
     }
 
     fn put(

@@ -1,12 +1,13 @@
 //! Who may call what.
 
 use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{io, path, thread};
 
 use axum::Extension;
-use axum::extract::{Request, State};
+use axum::extract::{Query, Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
@@ -16,18 +17,17 @@ use tracing::{info, warn};
 use super::connections::Connection;
 use super::error::Refusal;
 use super::seats::Pool;
-use super::{Ctx, refuse_unread};
-use crate::{ApiConfig, TokenFile, TokenHint};
+use super::{Access, Ctx, refuse_unread};
+use crate::{ApiConfig, Challenge, TokenFile, TokenHint};
 
 const BEARER: &[u8] = b"Bearer ";
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(3);
 
-/// Tokens are kept as hashes, which compare in constant time.
 pub enum Guard {
     /// The operator's token guards reads too, because a proxy may bring strangers to a loopback address.
-    Given(blake3::Hash),
-    /// The node's own token guards the calls that sign or change something.
-    Own(blake3::Hash, Arc<TokenHint>),
+    Given(String),
+    /// The node's own token guards messages, and the calls that sign or change something.
+    Own(String, Arc<TokenHint>),
     /// `api_open`
     Open,
 }
@@ -39,17 +39,17 @@ impl Guard {
             if config.open {
                 warn!("`api_open` has no effect, because the node is given a token");
             }
-            return Ok(Self::Given(blake3::hash(token.as_bytes())));
+            return Ok(Self::Given(token.clone()));
         }
         if config.open {
             return Ok(Self::Open);
         }
-        let file = TokenFile(path::absolute(&config.own_token.0)?);
+        let file = TokenFile(path::absolute(&config.own_token.0)?).or_spare();
         let found = file.read();
         let make = |_| hex::encode(rand::random::<[u8; 32]>());
         let token = found.as_ref().map_or_else(make, Clone::clone);
         let hint = Arc::new(TokenHint::new(file.0.clone(), &token, address));
-        let guard = Self::Own(blake3::hash(token.as_bytes()), Arc::clone(&hint));
+        let guard = Self::Own(token.clone(), Arc::clone(&hint));
         if let Err(error) = found {
             if error.kind() != io::ErrorKind::NotFound {
                 warn!(file = ?file.0, %error, "cannot read the API's token, so the node makes another");
@@ -59,23 +59,46 @@ impl Guard {
         Ok(guard)
     }
 
+    pub fn token(&self) -> Option<&str> {
+        let (Self::Given(token) | Self::Own(token, _)) = self else { return None };
+        Some(token)
+    }
+
+    pub fn token_file(&self) -> Option<&Path> {
+        let Self::Own(_, hint) = self else { return None };
+        Some(&hint.token_file)
+    }
+
+    /// A challenge comes before the token, so its knock stands in for that. Anybody who has seen a knock can repeat it,
+    /// so it opens no other route.
+    fn is_known_to(&self, request: &Request) -> bool {
+        let has_knocked = |token| {
+            Query::<Challenge>::try_from_uri(request.uri())
+                .is_ok_and(|challenge| challenge.is_made_with(token))
+        };
+        self.is_shown_in(request.headers())
+            || (request.uri().path() == Challenge::ROUTE && self.token().is_some_and(has_knocked))
+    }
+
     fn is_shown_in(&self, headers: &HeaderMap) -> bool {
-        let (Self::Given(token) | Self::Own(token, _)) = self else { return false };
+        let Some(token) = self.token() else { return false };
+        // Hashes compare in constant time.
+        let token = blake3::hash(token.as_bytes());
         (headers.get(header::AUTHORIZATION))
             .and_then(|value| value.as_bytes().split_at_checked(BEARER.len()))
             .is_some_and(|(scheme, shown)| {
-                scheme.eq_ignore_ascii_case(BEARER) && blake3::hash(shown) == *token
+                scheme.eq_ignore_ascii_case(BEARER) && blake3::hash(shown) == token
             })
     }
 
     /// Why this request may not go on, if it may not.
-    fn refusal(&self, request: &Request) -> Option<Refusal> {
+    fn refusal(&self, access: Access, request: &Request) -> Option<Refusal> {
         let refusal = |message| Refusal::new(StatusCode::UNAUTHORIZED, "unauthorized", message);
         match self {
             Self::Open => None,
-            _ if self.is_shown_in(request.headers()) => None,
+            _ if self.is_known_to(request) => None,
             Self::Given(_) => Some(refusal("this API needs its bearer token".to_owned())),
-            Self::Own(..) if request.method().is_safe() => None,
+            Self::Own(..) if request.method().is_safe() && access != Access::Private => None,
             Self::Own(_, hint) => {
                 let file = hint.token_file.to_string_lossy();
                 let message = format!("this call needs the bearer token that is in {file}");
@@ -104,13 +127,17 @@ fn save(file: TokenFile, token: String, api: Weak<TokenHint>) -> io::Result<()> 
 /// Lets a request through to a route that is not a probe.
 pub async fn authorize(
     State(context): Ctx,
+    Extension(access): Extension<Access>,
     Extension(connection): Extension<Arc<Connection>>,
     request: Request,
     next: Next,
 ) -> Response {
-    if let Some(refusal) = context.guard.refusal(&request) {
+    if let Some(refusal) = context.guard.refusal(access, &request) {
         let refusal = refuse_unread(request, refusal).await;
         return ([(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response();
+    }
+    if access == Access::Greeting {
+        return next.run(request).await;
     }
     // Every client has a token that the operator gave, so that one tells none apart.
     if matches!(context.guard, Guard::Own(..)) && context.guard.is_shown_in(request.headers()) {
@@ -133,7 +160,7 @@ pub async fn authorize(
 pub async fn refuse_web_pages(State(context): Ctx, request: Request, next: Next) -> Response {
     let (headers, guard) = (request.headers(), &context.guard);
     // A proxy may pass its own name on, and its client has the token.
-    let has_foreign_host = !guard.is_shown_in(headers)
+    let has_foreign_host = !guard.is_known_to(&request)
         && headers.get_all(header::HOST).iter().any(|host| !names_loopback(host.as_bytes()));
     let is_from_a_page = has_foreign_host
         || headers.contains_key(header::ORIGIN)

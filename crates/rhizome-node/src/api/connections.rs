@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -29,6 +29,7 @@ use tracing::warn;
 use super::error::Refusal;
 use super::seats::{Pool, Seat, Seats, max_connections};
 use super::socket::Socket;
+use crate::Ends;
 
 /// How long a client may send no request, or leave an answer unread.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -38,7 +39,7 @@ const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// Each request has its connection among its extensions.
 pub struct Connection {
-    from: IpAddr,
+    pub ends: Ends,
     socket: Socket,
     seats: Seats,
     seat: Mutex<Option<Seat>>,
@@ -130,6 +131,7 @@ pub async fn accept(listener: TcpListener, router: Router) {
                 }
             },
         };
+        let Ok(to) = stream.local_addr() else { continue };
         let max = max_connections();
         let ousted = (open.len() >= max).then(|| to_close(&open)).flatten();
         open.retain(|(id, connection)| {
@@ -139,10 +141,10 @@ pub async fn accept(listener: TcpListener, router: Router) {
             }
             !is_closed
         });
-        let (from, socket, seats) = (from.ip(), Socket::new(stream), seats.clone());
+        let (ends, socket, seats) = (Ends::new(from, to), Socket::new(stream), seats.clone());
         let (seat, is_own_client, closing, streaming) = Default::default();
         let connection =
-            Arc::new(Connection { from, socket, seats, seat, is_own_client, closing, streaming });
+            Arc::new(Connection { ends, socket, seats, seat, is_own_client, closing, streaming });
         open.push_back((
             tasks.spawn(serve(router.clone(), Arc::clone(&connection))).id(),
             connection,
@@ -168,9 +170,10 @@ fn to_close(open: &VecDeque<(task::Id, Arc<Connection>)>) -> Option<task::Id> {
     let unseated = Vec::from_iter(open.iter().filter(|(_, connection)| !connection.is_seated()));
     let mut counts = BTreeMap::<_, usize>::new();
     for (_, connection) in &unseated {
-        *counts.entry(connection.from).or_default() += 1;
+        *counts.entry(connection.ends.client.ip()).or_default() += 1;
     }
-    let oldest = unseated.iter().min_by_key(|(_, connection)| Reverse(counts[&connection.from]));
+    let oldest =
+        unseated.iter().min_by_key(|(_, connection)| Reverse(counts[&connection.ends.client.ip()]));
     oldest.map(|(id, _)| *id)
 }
 

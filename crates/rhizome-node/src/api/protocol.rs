@@ -38,6 +38,15 @@ pub async fn require_host(request: Request, next: Next) -> Response {
     refuse_unread(request, Refusal::new(StatusCode::BAD_REQUEST, "bad_host", message)).await
 }
 
+/// For a change that has no options. It must not be made in spite of one such as `?dry_run=true`.
+pub async fn refuse_options(request: Request, next: Next) -> Response {
+    if request.uri().query().is_none_or(str::is_empty) {
+        return next.run(request).await;
+    }
+    let refusal = Refusal::new(StatusCode::BAD_REQUEST, "bad_query", "this call takes no options");
+    refuse_unread(request, refusal).await
+}
+
 /// RFC 9110, section 13. No answer has an entity tag, so only `*` can match. None has a date of modification, so
 /// the two preconditions on that must be ignored.
 pub async fn check_preconditions(State(context): Ctx, request: Request, next: Next) -> Response {

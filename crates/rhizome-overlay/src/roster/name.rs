@@ -48,6 +48,13 @@ pub(super) fn is_control(char: char) -> bool {
         || matches!(u32::from(char), 0x061c | 0x200e | 0x200f | 0x2028..=0x202e | 0x2066..=0x2069)
 }
 
+impl MemberName {
+    /// Whether a character could steer a terminal or reorder a line. No name has one.
+    pub fn is_control(char: char) -> bool {
+        is_control(char)
+    }
+}
+
 impl FromStr for MemberName {
     type Err = NameError;
 

@@ -9,7 +9,7 @@ use anyhow::Context;
 use rhizome_explain::{Picture, Traces, write_perfetto};
 
 use crate::client::Client;
-use crate::output::stdout;
+use crate::output::{printable, stdout};
 
 /// Say why a block took as long as it did: at a running node, or from traces.
 #[derive(clap::Args)]
@@ -45,7 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if json {
         writeln!(stdout(), "{}", serde_json::to_string_pretty(&explanation)?)?;
     } else {
-        write!(stdout(), "{explanation}")?;
+        write!(stdout(), "{}", printable(&explanation.to_string()))?;
     }
     if let Some(file) = html {
         fs::write(&file, Picture::new(&traces, &explanation).to_page())

@@ -33,9 +33,7 @@ pub fn run(Args { height, hash, out, client }: Args) -> anyhow::Result<ExitCode>
         "a block is binary: give --out, or redirect the output"
     );
     // All of it is read first, so that a broken connection leaves no half of a block behind.
-    let query = hash.map(|hash| format!("?hash={hash}")).unwrap_or_default();
-    let bytes =
-        client.get(&format!("/v1/blocks/{height}{query}"))?.into_with_config().read_to_vec()?;
+    let bytes = client.block(height, hash)?;
     match out {
         Some(file) => {
             fs::write(&file, bytes).with_context(|| format!("cannot write {}", file.display()))?

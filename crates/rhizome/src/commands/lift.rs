@@ -3,8 +3,6 @@
 use std::io::Write;
 use std::process::ExitCode;
 
-use ureq::http::Method;
-
 use crate::client::Client;
 use crate::output::stdout;
 
@@ -18,7 +16,7 @@ pub struct Args {
 }
 
 pub fn run(Args { key, client }: Args) -> anyhow::Result<ExitCode> {
-    client.send(Method::DELETE, &format!("/v1/peers/{key}/cut-off"), &[])?;
+    client.delete(&format!("/v1/peers/{key}/cut-off"))?;
     writeln!(stdout(), "{key} is no longer cut off")?;
     Ok(ExitCode::SUCCESS)
 }

@@ -4,19 +4,27 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::Context;
-use ureq::http::Method;
+use anyhow::{Context, ensure};
+use rhizome_node::{BlockHash, Entry, Published, Status};
+use ureq::SendBody;
 
 use crate::client::{Client, Refusal};
-use crate::output::stdout;
+use crate::output::{stderr, stdout};
+
+/// How long the newest block may take to reach the node's disk, when the height depends on it.
+const NEWEST_PATIENCE: Duration = Duration::from_secs(10);
+const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// Have a producer sign a block and send it to every node, and wait until others have stored it.
 #[derive(clap::Args)]
 pub struct Args {
     /// The block's bytes, or `-` for standard input.
     file: PathBuf,
-    /// The block's height [default: the one after the newest that the node knows of, or the chain's first].
+    /// The block's height [default: the one at which this node has recently published the same bytes, or else the one
+    /// after the newest that it knows of, or the chain's first].
     #[arg(long)]
     height: Option<u64>,
     // This lets a producer sign a height more than 2^20 above the last known one. It is off because a time or a hash
@@ -36,30 +44,62 @@ pub struct Args {
     client: Client,
 }
 
-pub fn run(Args { file, height, leap, stream, client }: Args) -> anyhow::Result<ExitCode> {
+/// Hashes what is read through it.
+struct Hashing<R>(R, blake3::Hasher);
+
+impl<R: Read> Read for Hashing<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let len = self.0.read(buffer)?;
+        self.1.update(&buffer[..len]);
+        Ok(len)
+    }
+}
+
+pub fn run(Args { file, height, leap, mut stream, client }: Args) -> anyhow::Result<ExitCode> {
     let unreadable = || format!("cannot read {}", file.display());
-    let mut source: Box<dyn Read> = if file.as_os_str() == "-" {
+    let source: Box<dyn Read> = if file.as_os_str() == "-" {
         Box::new(io::stdin())
     } else {
         Box::new(File::open(&file).with_context(unreadable)?)
     };
+    let mut source = io::BufReader::new(Hashing(source, blake3::Hasher::new()));
+    let mut read = |most, bytes: &mut Vec<u8>| {
+        source.by_ref().take(most).read_to_end(bytes).with_context(unreadable)
+    };
     // A stream's first byte shows that the source can be read, and that the build has begun.
-    let (mut bytes, most) = (Vec::new(), if stream { 1 } else { u64::MAX });
-    source.by_ref().take(most).read_to_end(&mut bytes).with_context(unreadable)?;
+    let mut bytes = Vec::new();
+    read(if stream { 1 } else { u64::MAX }, &mut bytes)?;
     let is_guessed = height.is_none();
     let height = match height {
         Some(height) => height,
         None => {
-            let status = client.status()?;
-            status.newest_height.unwrap_or(0).saturating_add(1).max(status.first_height)
+            let (status, newest) = status_and_newest(&client, stream)?;
+            // A stream is held back for as long as it may be the newest block once more.
+            while stream && newest.starts_with(&bytes) {
+                stream = read(bytes.len() as u64, &mut bytes)? > 0;
+            }
+            let earlier = if stream { None } else { earlier_height(&client, &status, &bytes)? };
+            let next = status.newest_height.unwrap_or(0).saturating_add(1).max(status.first_height);
+            earlier.unwrap_or(next)
         }
     };
     let path = format!("/v1/blocks/{height}?leap={leap}");
     let answer = if stream {
-        client.put_from(&format!("{path}&stream=true"), &mut bytes.chain(source))
+        let (path, mut body) = (format!("{path}&stream=true"), bytes.chain(&mut source));
+        // The body can be read only once, so an empty one finds out whether the node lets this client in.
+        match client.put::<Published>(&path, "") {
+            Err(error) if !Refusal::is(&error, "empty") => Err(error),
+            _ => client.put(&path, SendBody::from_reader(&mut body)),
+        }
     } else {
-        client.send(Method::PUT, &path, &bytes)
+        client.put(&path, &bytes)
     };
+    let answer = answer.and_then(|published: Published| {
+        let is_this_block = published.height.0 == height
+            && source.get_ref().1.finalize() == *published.hash.as_ref();
+        ensure!(is_this_block, "the answer is that for another block; is a proxy in the way?");
+        Ok(published)
+    });
     let answer = answer.map_err(|error| match error.downcast_ref::<Refusal>() {
         // The node may not have heard of the newest blocks, so the height may be taken.
         Some(refusal) if is_guessed && refusal.error == "not_ready" => {
@@ -77,6 +117,54 @@ pub fn run(Args { file, height, leap, stream, client }: Args) -> anyhow::Result<
             "no answer came for block {height}; to try again, give `--height {height}`"
         )),
     });
-    writeln!(stdout(), "{}", answer?.read_to_string()?)?;
+    writeln!(stdout(), "{}", serde_json::to_string(&answer?)?)?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Waits until the newest block is in the node's log, since an earlier run may have signed it. With `needs_bytes` it
+/// gives that block too. The block is empty if the node has none to give.
+fn status_and_newest(client: &Client, needs_bytes: bool) -> anyhow::Result<(Status, Vec<u8>)> {
+    let (status, deadline) = (client.status()?, Instant::now() + NEWEST_PATIENCE);
+    let is_held = status.heights.last().map(|&(_, last)| last) == status.newest_height;
+    let Some(newest) = status.newest_height.filter(|_| needs_bytes || !is_held) else {
+        return Ok((status, Vec::new()));
+    };
+    loop {
+        match client.block(newest, None) {
+            Ok(bytes) => return Ok((client.status()?, bytes)),
+            Err(error) if Refusal::is_final(&error) => return Ok((status, Vec::new())),
+            Err(error) if Instant::now() >= deadline => {
+                return Err(error.context(format!(
+                    "nothing is signed, because block {newest} may have these bytes; run the same command again, or give `--height`"
+                )));
+            }
+            Err(_) => thread::sleep(ASK_EVERY),
+        }
+    }
+}
+
+/// The highest height at which this node has signed these very bytes, as far back as its log reaches.
+fn earlier_height(client: &Client, status: &Status, bytes: &[u8]) -> anyhow::Result<Option<u64>> {
+    let (hash, mut earlier, mut seq, mut comments) = (BlockHash::of(bytes), None, 0, 0);
+    let mut lines = client.stream("/v1/deliveries")?;
+    // A comment opens the stream, and the next one comes when the log has no more.
+    while seq < status.seq && comments < 2 {
+        let line = lines.next().context("the node's log broke off; run the same command again")?;
+        comments += usize::from(line.starts_with(':'));
+        if let Some(Ok(Entry::Delivered(block))) =
+            line.strip_prefix("data: ").map(serde_json::from_str)
+        {
+            seq = block.seq;
+            if block.hash == hash && block.producer == Some(status.key) {
+                earlier = earlier.max(Some(block.height));
+            }
+        }
+    }
+    if let Some(height) = earlier {
+        writeln!(
+            stderr(),
+            "these bytes are block {height} already; to publish them once more, give `--height`"
+        )?;
+    }
+    Ok(earlier)
 }

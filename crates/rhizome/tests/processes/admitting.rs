@@ -104,3 +104,15 @@ fn keys_that_are_admitted_to_a_roster_file_do_not_win_all_of_a_victims_random_sl
     let is_ground = |winner: &Member| ground.iter().any(|entry| entry.key == winner.key);
     assert!(!by_lot(&read_roster(&path)).iter().all(is_ground));
 }
+
+#[test]
+fn a_strangers_entry_cannot_steer_the_terminal() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for line in [r#"address = "\u001b[2K\u202e\nadmitted""#, r#""\u001b]52;\u0007\n" = 1"#] {
+        fs::write(&file, format!("[[member]]\n{line}\n")).unwrap();
+        let mut admit = rhizome(["roster", "admit", "--roster", "unused"]);
+        let said = String::from_utf8(admit.arg(file.path()).output().unwrap().stderr).unwrap();
+        let is_plain = said.trim_end().chars().all(|char| matches!(char, ' '..='~'));
+        assert!(said.contains("is no entry") && is_plain, "{said:?}");
+    }
+}

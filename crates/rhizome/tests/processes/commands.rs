@@ -1,7 +1,7 @@
 //! The commands that set a network up and talk to it.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Output, Stdio};
@@ -11,6 +11,7 @@ use rhizome_node::{Config, Entry};
 use rustix::process::Signal;
 
 use crate::bad_input::assert_refused;
+use crate::impostors::{HANG_UP, listen, page};
 use crate::membership::{laid_out, roster, start_with};
 use crate::network::{Network, Node, addresses, block, eventually, rhizome};
 
@@ -129,8 +130,8 @@ fn publish_begins_a_new_chain_at_its_first_height() {
     network.nodes.iter_mut().for_each(|node| start_with(node, &late));
     network.nodes.iter().for_each(Node::await_ready);
     let file = network.dir.path().join("block");
-    fs::write(&file, "block").unwrap();
     for height in [500, 501] {
+        fs::write(&file, format!("block {height}")).unwrap();
         let said = text(client(&network.nodes[0], &["publish"]).arg(&file));
         assert!(said.contains(&format!("\"height\":{height}")), "{said}");
     }
@@ -195,7 +196,9 @@ fn watch_after_a_break_before_the_first_event(blocks: u64) -> Output {
     let watch = watch.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let (mut stream, _) = listener.accept().unwrap();
     BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
-    stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n: deliveries\n\n").unwrap();
+    stream
+        .write_all(b"HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\n\r\n: deliveries\n\n")
+        .unwrap();
     drop((listener, stream));
 
     // The node's API is elsewhere meanwhile.
@@ -369,6 +372,8 @@ fn a_bad_roster_file_hides_no_node_from_its_clients_and_leads_them_to_no_other()
     let settings = fs::read_to_string(&second.files.config).unwrap();
     let settings = settings.replace(&second.address.to_string(), &first.address.to_string());
     fs::write(&second.files.config, settings).unwrap();
+    assert!(text(&mut status(second)).contains(&second.files.key.to_string()));
+    fs::remove_file(second.path("api-address")).unwrap();
     assert_refused(&mut status(second), "give `--api`");
 }
 
@@ -378,30 +383,19 @@ fn a_publish_whose_outcome_is_open_names_its_height() {
     network.spread([1]);
     fs::write(dir.path().join("block"), "x").unwrap();
     let status = String::from_utf8(network.nodes[0].get("/v1/status").body).unwrap();
-    let answer = |line: &str, body: &str| {
-        format!(
-            "HTTP/1.1 {line}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
-            body.len()
-        )
-    };
-    let in_doubt = answer("503 Service Unavailable", r#"{"error": "in_doubt", "message": ""}"#);
-    for second in [String::new(), in_doubt] {
-        // It plays the node's answer to the request for the status, and then this one to the upload.
-        let (first, node) = (answer("200 OK", &status), TcpListener::bind("127.0.0.1:0").unwrap());
-        let mut publish = rhizome(["publish", "--api", &node.local_addr().unwrap().to_string()]);
-        std::thread::spawn(move || {
-            for (answer, last_line) in [(first, &b"\r\n\r\n"[..]), (second, b"\r\n\r\nx")] {
-                let (mut asker, mut request) =
-                    (BufReader::new(node.accept().unwrap().0), Vec::new());
-                for byte in (&mut asker).bytes().map_while(Result::ok) {
-                    request.push(byte);
-                    if request.ends_with(last_line) {
-                        break;
-                    }
-                }
-                asker.get_mut().write_all(answer.as_bytes()).unwrap();
-            }
+    let event = serde_json::to_string(&network.nodes[0].stream(None).entry()).unwrap();
+    let in_doubt = r#"{"error": "in_doubt", "message": ""}"#;
+    for last in [HANG_UP.into(), page("503 Service Unavailable", "application/json", in_doubt)] {
+        // It plays the node's answers to the reads, and gives this one to the upload.
+        let (status, event, address) =
+            (status.clone(), event.clone(), addresses(1).next().unwrap());
+        listen(address, move |head, _| match head.split(' ').nth(1).unwrap() {
+            "/v1/status" => page("200 OK", "application/json", &status),
+            "/v1/deliveries" => page("200 OK", "text/event-stream", &format!("data: {event}\n\n")),
+            _ if head.starts_with("PUT") => last.clone(),
+            _ => page("404 Not Found", "text/html", ""),
         });
+        let mut publish = rhizome(["publish", "--api", &address.to_string()]);
         assert_refused(publish.arg(dir.path().join("block")), "give `--height 2`");
     }
 }
@@ -422,4 +416,39 @@ fn publish_does_not_advise_the_height_of_a_producer_that_is_not_ready() {
     network.nodes[1..].iter_mut().for_each(Node::start);
     network.nodes[0].await_ready();
     assert!(text(client(&network.nodes[0], &["publish"]).arg(&file)).contains("\"height\":2"));
+}
+
+#[test]
+fn a_publish_that_is_repeated_after_an_open_outcome_takes_one_height() {
+    let mut network = Network::ready(4);
+    network.spread([1]);
+    network.nodes[2..].iter_mut().for_each(Node::kill);
+    let file = network.dir.path().join("block");
+    fs::write(&file, block(2)).unwrap();
+    assert_refused(client(&network.nodes[0], &["publish"]).arg(&file), "unconfirmed");
+    network.nodes[2..].iter_mut().for_each(Node::start);
+    network.nodes.iter().for_each(|node| node.await_blocks([2]));
+    let assert_takes_height_2 = |args: &[&str]| {
+        let mut publish = client(&network.nodes[0], args);
+        publish.arg(&file);
+        let said = eventually("the block is confirmed", || {
+            publish.output().ok().filter(|output| output.status.success())
+        });
+        assert!(said.stdout.starts_with(b"{\"height\":2,"), "{said:?}");
+    };
+    assert_takes_height_2(&["publish"]);
+    assert_takes_height_2(&["publish", "--stream"]);
+    network.spread([3]);
+    assert_takes_height_2(&["publish"]);
+    network.nodes[1].assert_delivered_once(1..=3);
+}
+
+#[test]
+fn a_dry_run_is_not_sent_to_a_node_that_would_reload() {
+    let address = addresses(1).next().unwrap();
+    let heard =
+        listen(address, |_, _| page("200 OK", "application/json", r#"{"version": "0.3.0"}"#));
+    let mut reload = rhizome(["reload", "--dry-run", "--api", &address.to_string()]);
+    assert_refused(&mut reload, "has no dry run");
+    assert!(!heard.has("POST"));
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 use std::{fs, thread};
 
+use rhizome_node::Trace;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -43,6 +44,15 @@ fn a_late_block_leaves_a_trace_that_explains_it_after_a_restart() {
     let explanation: Value = serde_json::from_str(&text(&mut from("2"))).unwrap();
     assert_eq!([&explanation["node"], &explanation["causes"][0]["node"]], [3, 3]);
     assert!(explanation["took_ms"].as_f64().unwrap() > 2000.0, "{explanation:#}");
+
+    // A stranger's trace must not steer the terminal.
+    for path in [&file, &traces.join("producer.trace")] {
+        let mut trace = Trace::from_bytes(&fs::read(path).unwrap()).unwrap();
+        trace.members.iter_mut().for_each(|member| member.address = "\u{1b}[2K".into());
+        fs::write(path, trace.to_bytes()).unwrap();
+    }
+    let said = text(rhizome(["explain", "2", "--from"]).arg(&traces));
+    assert!(said.contains("[2K") && !said.contains('\u{1b}'), "{said:?}");
 
     assert_refused(&mut from("9"), "no trace has block 9");
     edit(&file, |bytes| bytes.truncate(bytes.len() / 2));

@@ -72,3 +72,20 @@ fn no_answer_may_be_cached() {
         );
     }
 }
+
+#[test]
+fn no_change_is_made_in_spite_of_an_unknown_option() {
+    let network = Network::ready(1);
+    let (node, hash) = (&network.nodes[0], "0".repeat(64));
+    let body = format!(r#"{{"height": 900, "hash": "{hash}", "next": [], "relay": true}}"#);
+    for (pattern, item) in node.get("/openapi.json").json()["paths"].as_object().unwrap() {
+        let path = pattern.replace("{height}", "1").replace("{key}", &hash).replace(['{', '}'], "");
+        for method in ["put", "post", "delete"].iter().filter(|method| item.get(method).is_some()) {
+            let line = format!("{} {path}?dryrun=true HTTP/1.0", method.to_uppercase());
+            let answer = ask(node, &line, "", &body);
+            assert!(status(&answer) == 400 && answer.contains("bad_query"), "{line}: {answer}");
+        }
+    }
+    node.block(1).assert_error(404, "not_found");
+    node.get(&format!("/v1/blocks/1?hsah={hash}")).assert_error(400, "bad_query");
+}

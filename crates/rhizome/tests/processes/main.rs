@@ -25,6 +25,7 @@ mod faults;
 mod hostile;
 mod hosts;
 mod http;
+mod impostors;
 mod large;
 mod limits;
 mod membership;

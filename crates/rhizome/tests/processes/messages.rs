@@ -69,7 +69,11 @@ listener, calls = socket.create_server(("127.0.0.1", 0)), []
 def hang_up():
     while True:
         with listener.accept()[0] as connection:
-            calls.append(connection.recv(1000))
+            request = connection.recv(1000)
+            if request.startswith(b"GET /v1/identity"):
+                connection.sendall(b"HTTP/1.1 404 Not Found\r\ncontent-length: 0\r\n\r\n")
+            else:
+                calls.append(request)
 threading.Thread(target=hang_up, daemon=True).start()
 Node("%s:%d" % listener.getsockname(), patience=5).send("t", b"once")
 assert len(calls) == 1
@@ -113,7 +117,8 @@ fn a_reader_that_stalls_is_told_how_many_it_missed_and_holds_up_nobody() {
     let (receiver, senders) = network.nodes.split_first().unwrap();
     let mut stalled = TcpStream::connect(receiver.files.api).unwrap();
     stalled.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-    stalled.write_all(b"GET /v1/messages/t HTTP/1.0\r\nhost: localhost\r\n\r\n").unwrap();
+    write!(stalled, "GET /v1/messages/t HTTP/1.0\r\nauthorization: {}\r\n\r\n", receiver.bearer())
+        .unwrap();
     let mut lines = BufReader::new(stalled).lines().map(Result::unwrap);
     lines.find(|line| line.starts_with(':')).unwrap();
 

@@ -233,3 +233,17 @@ fn completions_know_the_commands_and_their_flags() {
         assert!(script.contains("reload") && script.contains("uplink-mbit"));
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_service_manager_with_an_abstract_socket_hears_of_the_start() {
+    use std::os::linux::net::SocketAddrExt;
+    let (mut network, name) = (Network::laid_out(1, |_| {}), rand::random::<u64>().to_string());
+    let address = std::os::unix::net::SocketAddr::from_abstract_name(&name).unwrap();
+    let (manager, mut message) = (UnixDatagram::bind_addr(&address).unwrap(), [0; 1024]);
+    manager.set_read_timeout(Some(PATIENCE)).unwrap();
+    let node = &mut network.nodes[0];
+    node.start_as(node.command().env("NOTIFY_SOCKET", format!("@{name}")));
+    manager.recv(&mut message).unwrap();
+    assert!(message.starts_with(b"READY=1"));
+}

@@ -193,7 +193,7 @@ impl Node {
         format!("Bearer {token}")
     }
 
-    /// A request that changes something has the node's own token, unless the headers have another.
+    /// A request that changes something or reads messages has the node's own token, unless the headers have another.
     pub fn request(
         &self,
         method: &str,
@@ -202,7 +202,7 @@ impl Node {
         body: &[u8],
     ) -> Answer {
         let (bearer, mut headers) = (self.bearer(), headers.to_vec());
-        if method != "GET"
+        if (method != "GET" || is_private(path))
             && !headers.iter().any(|(name, _)| name.eq_ignore_ascii_case("authorization"))
         {
             headers.push(("authorization", &bearer));
@@ -282,7 +282,9 @@ impl Node {
 
     /// The data of a stream whose events all have this name.
     pub fn events(&self, path: &str, name: &'static str) -> impl Iterator<Item = Value> + use<> {
-        let body = self.send("GET", path, &[], &[]).unwrap().into_body();
+        let headers = [("authorization", &*self.bearer())];
+        let body = self.send("GET", path, &headers[..usize::from(is_private(path))], &[]);
+        let body = body.unwrap().into_body();
         BufReader::new(body.into_reader()).lines().map_while(Result::ok).filter_map(move |line| {
             let data = line.strip_prefix("data: ")?;
             openapi::assert_event_described(name, data);
@@ -373,6 +375,10 @@ impl Stream {
         };
         (0..count).map(delivery).collect()
     }
+}
+
+fn is_private(path: &str) -> bool {
+    path.starts_with("/v1/messages/")
 }
 
 /// Addresses that no other test is using, but for a chance of one in thirty million.

@@ -5,8 +5,10 @@ use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::{fs, thread};
 
+use rhizome_node::BlockHash;
+
 use crate::commands::text;
-use crate::network::{Network, Node, PATIENCE, block, noise};
+use crate::network::{Network, Node, PATIENCE, block, eventually, noise};
 
 fn client(node: &Node) -> Command {
     client_at(&node.files.api.to_string())
@@ -118,6 +120,16 @@ assert synced[0] == 13, f'{synced[0]} bytes were synced'
 
 #[test]
 fn the_python_client_saves_or_reports_each_height_once_after_its_cursor_has_become_too_old() {
+    assert_tells_of_each_height_once("follow", "saved", |height| height.to_string());
+}
+
+#[test]
+fn the_python_archive_keeps_or_reports_each_height_once_after_its_cursor_has_become_too_old() {
+    let name = |height| format!("{height}-{}", BlockHash::of(&noise(height, 100)));
+    assert_tells_of_each_height_once("archive", "archived", name);
+}
+
+fn assert_tells_of_each_height_once(command: &str, verb: &str, file_name: impl Fn(u64) -> String) {
     // A producer's log has three records for each block, and keeps 4,096.
     const LAST: u64 = 1600;
     if lacks_python() {
@@ -131,12 +143,15 @@ fn the_python_client_saves_or_reports_each_height_once_after_its_cursor_has_beco
     let (node, saved) = (&network.nodes[0], network.dir.path().join("saved"));
     let publish = |height| assert_eq!(node.publish(height, &noise(height, 100)).status, 201);
     publish(1);
-    assert_eq!(text(client(node).arg("follow").arg(&saved).args(["--count", "1"])), "saved 1\n");
+    let follower = Follower::start(client(node).arg(command).arg(&saved));
+    assert_eq!(follower.lines(1), [format!("{verb} 1")]);
+    eventually("the cursor is saved", || saved.join("cursor").exists().then_some(()));
+    drop(follower);
     (2..=LAST).for_each(publish);
     let cursor = fs::read_to_string(saved.join("cursor")).unwrap();
     node.get(&format!("/v1/deliveries?after={cursor}")).assert_error(410, "cursor_too_old");
 
-    let follower = Follower::start(client(node).arg("follow").arg(&saved));
+    let follower = Follower::start(client(node).arg(command).arg(&saved));
     let mut told = Vec::new();
     while (told.len() as u64) < LAST - 1 {
         let line = follower.1.recv_timeout(PATIENCE).expect("some heights are never mentioned");
@@ -145,7 +160,9 @@ fn the_python_client_saves_or_reports_each_height_once_after_its_cursor_has_beco
     }
     told.sort_unstable();
     assert_eq!(told, Vec::from_iter(2..=LAST));
-    assert_eq!(fs::read(saved.join(LAST.to_string())).unwrap(), noise(LAST, 100));
+    let proof = format!("/v1/blocks/{LAST}/proof?hash={}", BlockHash::of(&noise(LAST, 100)));
+    let proof = if command == "archive" { node.get(&proof).body } else { Vec::new() };
+    assert_eq!(fs::read(saved.join(file_name(LAST))).unwrap(), [proof, noise(LAST, 100)].concat());
 }
 
 #[test]
@@ -170,7 +187,7 @@ fn the_python_client_gives_up_publishing_and_says_why() {
 }
 
 /// Runs a script in which `client` is the example, and `sys.argv[2]` an empty directory.
-fn run_with_client(script: &str) {
+pub fn run_with_client(script: &str) {
     if lacks_python() {
         return;
     }
@@ -186,7 +203,8 @@ fn the_python_client_asks_again_for_a_block_whose_answer_is_cut_within_its_heade
     run_with_client(
         r"
 import socket, threading
-server, whole = socket.create_server(('127.0.0.1', 0)), b'HTTP/1.1 200 OK\r\ncontent-length: 5\r\n\r\nblock'
+server, name = socket.create_server(('127.0.0.1', 0)), client.block_hash(b'block').encode()
+whole = b'HTTP/1.1 200 OK\r\nrhizome-block: 1-%s\r\ncontent-length: 5\r\n\r\nblock' % name
 def serve():
     for answer in whole[:17], whole:
         with server.accept()[0] as connection:
@@ -223,7 +241,8 @@ import socket, threading
 client.RETRY_SECONDS = 0
 def answer(status, body):
     return b'HTTP/1.1 %s\r\ncontent-length: %d\r\n\r\n%s' % (status, len(body), body)
-created = answer(b'201 Created', b'{"height": 1}')
+published = {'height': 1, 'hash': client.block_hash(b'the block')}
+created = answer(b'201 Created', client.json.dumps(published).encode())
 busy = answer(b'503 Service Unavailable', b'{"error": "busy", "message": ""}')
 cut = [whole[:end] for whole in (created, busy) for end in range(len(whole))]
 server = socket.create_server(('127.0.0.1', 0))
@@ -236,7 +255,8 @@ def serve():
             connection.sendall(answer)
 threading.Thread(target=serve, daemon=True).start()
 node = client.Node('127.0.0.1:%d' % server.getsockname()[1], patience=60)
-assert node.publish(1, b'the block') == {'height': 1}
+node._challenge = lambda connection: (connection, None)
+assert node.publish(1, b'the block') == published
 "#,
     );
 }
@@ -248,9 +268,40 @@ fn the_python_client_resumes_from_the_start_of_the_log_after_a_stream_without_ev
 import io
 streams, asked = [b'', b'event: gap\ndata: {"cursor": "1-1"}\n\n'], []
 node = client.Node('127.0.0.1:1')
-node._ask = lambda method, path: asked.append(path) or io.BytesIO(streams.pop(0))
+node._ask = lambda method, path, then: asked.append(path) or io.BytesIO(streams.pop(0))
 next(node.deliveries())
 assert asked == ['/v1/deliveries?after=', '/v1/deliveries?after=0-0'], asked
 "#,
+    );
+}
+
+#[test]
+fn the_python_clients_own_blake3_agrees_at_every_kind_of_length() {
+    let lengths = [0, 1, 64, 65, 1023, 1024, 1025, 2048, 2049, 3072, 5121, 7168, 200_000];
+    let bytes = Vec::from_iter((0..200_000).map(|index| (index % 251) as u8));
+    let cases = lengths.map(|len| (len, BlockHash::of(&bytes[..len]).to_string()));
+    run_with_client(&format!(
+        "
+for length, hash in {cases:?}:
+    assert client.plain_blake3(bytes(index % 251 for index in range(length))) == hash, length
+"
+    ));
+}
+
+#[test]
+fn the_python_archive_keeps_a_block_that_is_served_below_the_oldest_height() {
+    run_with_client(
+        "
+import pathlib
+class Node(client.Node):
+    def deliveries(self, cursor):
+        yield 'delivered', {'height': 3, 'hash': 'a' * 64, 'cursor': '1-1'}
+    serve_archive = lambda self, load: None
+    status = lambda self: {'oldest_height': 9, 'seq': 2}
+    is_pruned = lambda self, height: height != 3
+    block = proof = lambda self, height, hash: b'bytes'
+line = next(client.archive(Node('127.0.0.1:1'), pathlib.Path(sys.argv[2])))
+assert line == 'archived 3', line
+",
     );
 }

@@ -2,7 +2,8 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
-use std::process::Stdio;
+use std::path::Path;
+use std::process::{Command, Stdio};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use rhizome_node::BlockHash;
@@ -281,4 +282,22 @@ fn the_command_streams_from_a_pipe_and_finds_the_token() {
     drop(pipe);
     assert!(child.wait().unwrap().success());
     reader.await_whole(&bytes);
+}
+
+#[test]
+fn the_manuals_recipe_finishes_a_block_only_if_its_builder_succeeds() {
+    let manual = include_str!("../../../../docs/embedding.md");
+    let recipe = manual.lines().find(|line| line.contains("build-block")).unwrap();
+    let (network, program) = (Network::ready(1), Path::new(env!("CARGO_BIN_EXE_rhizome")));
+    let node = &network.nodes[0];
+    let succeeds_with = |builder: &str| {
+        let mut shell = Command::new("bash");
+        shell.args(["-c", &format!("build-block() ({builder}); export -f build-block; {recipe}")]);
+        shell.env("PATH", format!("{}:/usr/bin:/bin", program.parent().unwrap().display()));
+        shell.env("RHIZOME_API", node.files.api.to_string()).output().unwrap().status.success()
+    };
+    assert!(!succeeds_with("head -c 1000000 /dev/zero; exit 1"));
+    assert_ne!(node.block(57).status, 200);
+    assert!(succeeds_with("head -c 2000000 /dev/zero"));
+    node.await_bytes(57, &vec![0; 2_000_000]);
 }

@@ -19,7 +19,7 @@ fn token(node: &Node) -> String {
 }
 
 #[test]
-fn every_call_that_changes_something_needs_the_token_and_no_read_does() {
+fn every_call_that_changes_something_needs_the_token_and_reading_blocks_does_not() {
     let network = Network::ready(2);
     let (node, other) = (&network.nodes[0], &network.nodes[1]);
     let description = node.get("/openapi.json").json();
@@ -159,4 +159,28 @@ fn a_listener_that_repeats_a_nodes_refusal_is_not_given_its_token() {
     }
     let requests = String::from_iter(requests.try_iter());
     assert!(requests.contains("PUT") && !requests.contains(token(node).trim()), "{requests}");
+}
+
+#[test]
+fn reading_messages_needs_the_token_unless_the_api_is_open() {
+    let network = Network::laid_out(2, |layout| layout.nodes[1].settings.api_open = true).start();
+    let as_stranger = |node: &Node| node.request_as_stranger("GET", "/v1/messages/t", &[], &[]);
+    as_stranger(&network.nodes[0]).assert_error(401, "unauthorized");
+    assert_eq!(network.nodes[0].get("/v1/messages/t").status, 200);
+    assert_eq!(as_stranger(&network.nodes[1]).status, 200);
+}
+
+#[test]
+fn a_token_whose_name_is_damaged_goes_on_under_a_spare_one() {
+    let network = Network::laid_out(1, |_| {});
+    // As with a damaged inode, this name can be neither read nor replaced.
+    fs::create_dir_all(network.nodes[0].path("api-token")).unwrap();
+    let network = network.start();
+    let (node, file) = (&network.nodes[0], network.dir.path().join("block"));
+    fs::write(&file, block(1)).unwrap();
+    assert!(text(client(node, &["publish"]).arg(&file)).contains("200000"));
+    if !lacks_python() {
+        let mut python = client_at(&node.files.api.to_string());
+        assert!(text(python.args(["publish", "2"]).arg(&file)).contains("200000"));
+    }
 }

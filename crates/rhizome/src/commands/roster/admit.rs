@@ -39,8 +39,9 @@ pub fn run(Args { roster: path, stake, entries }: Args) -> anyhow::Result<ExitCo
     let mut newcomers = Vec::new();
     for file in &entries {
         // The parser's whole message would quote the line, and this may be a key file.
-        let Entries { member } = toml::from_str(&read(file)?)
-            .map_err(|error| anyhow!("{} is no entry: {}", file.display(), error.message()))?;
+        let Entries { member } = toml::from_str(&read(file)?).map_err(|error| {
+            anyhow!("{} is no entry: {}", file.display(), error.message().replace('\n', " "))
+        })?;
         newcomers.extend(member.into_iter().map(|entry| Member {
             salt: rand::random(),
             stake: stake.unwrap_or(entry.stake),

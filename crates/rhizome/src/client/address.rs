@@ -1,8 +1,8 @@
 //! The address of a node's API, as a user gives it to a client.
 
-use std::fmt;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
+use std::{fmt, io};
 
 use anyhow::{Context, bail, ensure};
 use ureq::http::Uri;
@@ -16,6 +16,7 @@ pub struct Address {
     scheme: Scheme,
     authority: Authority,
     prefix: String,
+    is_url: bool,
 }
 
 impl Address {
@@ -27,11 +28,14 @@ impl Address {
         self.scheme == Scheme::HTTPS
     }
 
-    /// Where a node listens that is reached at this address with no proxy in between.
-    pub fn sockets(&self) -> impl Iterator<Item = SocketAddr> {
-        let is_direct = !self.has_tls() && self.prefix.is_empty();
-        let found = is_direct.then(|| self.authority.as_str().to_socket_addrs().ok());
-        found.flatten().into_iter().flatten()
+    /// Whether the user has written the scheme, as for a proxy.
+    pub fn is_url(&self) -> bool {
+        self.is_url
+    }
+
+    pub fn sockets(&self) -> io::Result<impl Iterator<Item = SocketAddr>> {
+        let port = self.authority.port_u16().unwrap_or(if self.has_tls() { 443 } else { 80 });
+        format!("{}:{port}", self.authority.host()).to_socket_addrs()
     }
 }
 
@@ -52,7 +56,7 @@ impl FromStr for Address {
         let has_usual_port = is_url && authority.as_str() == authority.host();
         ensure!(has_usual_port || authority.port_u16().is_some_and(|port| port > 0), FORMS);
         let prefix = uri.path().trim_end_matches('/').to_owned();
-        Ok(Self { scheme: scheme.clone(), authority: authority.clone(), prefix })
+        Ok(Self { scheme: scheme.clone(), authority: authority.clone(), prefix, is_url })
     }
 }
 

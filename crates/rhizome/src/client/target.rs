@@ -1,0 +1,184 @@
+//! Finds the node that a command was pointed at, and decides whether that may have the token.
+//!
+//! Invariant: a token leaves only after a fresh proof that its node answers, or to an `https://` address that the user has
+//! named together with it.
+
+use std::path::PathBuf;
+use std::{env, fs};
+
+use anyhow::{Context, anyhow, ensure};
+use rhizome_node::{Challenge, DEFAULT_PORT, Ends, Introduction, PublicKey, Settings, TokenFile};
+use serde::Deserialize;
+
+use super::Client;
+use super::address::Address;
+use super::answer::{Expected, Refusal, parse};
+use super::connection::Connection;
+
+const GIVE_TOKEN: &str =
+    "give `--api-token-file` with the node's token, or `--config` with its settings";
+
+pub struct Target {
+    /// Where the node may be, the likeliest first.
+    addresses: Vec<Address>,
+    /// Whether the user has given the address.
+    is_named: bool,
+    /// The key of the node that is meant, if only its settings say where it is.
+    key: Option<PublicKey>,
+    token: Option<Token>,
+}
+
+struct Token {
+    text: String,
+    /// Whether the user has given its file. Otherwise it is that of the settings.
+    is_named: bool,
+}
+
+/// A connection that is ready for one request.
+pub struct Reached {
+    pub connection: Connection,
+    /// What to do if the request turns out to need a token.
+    pub advice: String,
+}
+
+impl Target {
+    /// Flags beat variables, and so do the settings that a flag names.
+    pub fn of(client: &Client) -> anyhow::Result<Self> {
+        let variable = |name| env::var(name).ok().filter(|value| !value.is_empty());
+        let (address, config) = match (&client.api, &client.config) {
+            // The settings may be those of another node than the one at that address.
+            (None, None) => match variable("RHIZOME_API") {
+                Some(address) => (Some(address), None),
+                None => (None, variable("RHIZOME_CONFIG").map(PathBuf::from)),
+            },
+            (address, config) => (address.clone(), config.clone()),
+        };
+        let is_named = address.is_some();
+        let settings = config.map(Settings::read).transpose()?;
+        let settings = settings.filter(|_| !is_named || client.api_token_file.is_none());
+        let api = settings.as_ref().map(Settings::usual_api).transpose()?;
+        let (addresses, key) = match (address, settings.zip(api.as_ref())) {
+            (Some(address), _) => (vec![address], None),
+            (None, None) => (vec![format!("127.0.0.1:{DEFAULT_PORT}")], None),
+            (None, Some((settings, api))) => {
+                let key = settings.identity()?.key();
+                // A node goes on with its old roster if the file is bad, and its clients must still find it.
+                let usual = settings.resolve().map_or(api.address, |config| config.api.address);
+                let last = api.last_address().filter(|&last| last != usual);
+                ([usual].iter().chain(&last).map(ToString::to_string).collect(), Some(key))
+            }
+        };
+        let addresses = addresses.iter().map(|text| text.parse()).collect::<anyhow::Result<_>>();
+
+        let is_settled =
+            client.config.is_some() && api.as_ref().is_some_and(|api| api.token.is_some());
+        let in_variable = variable("RHIZOME_API_TOKEN_FILE").filter(|_| !is_settled);
+        let token = match client.api_token_file.clone().or(in_variable.map(PathBuf::from)) {
+            Some(file) => {
+                let text = fs::read_to_string(&file)
+                    .with_context(|| format!("cannot read {}", file.display()))?;
+                Some(Token { text: text.trim().into(), is_named: true })
+            }
+            None => api
+                .and_then(|api| api.token.or_else(|| api.own_token.or_spare().read().ok()))
+                .map(|text| Token { text, is_named: false }),
+        };
+        let addresses = addresses.context("cannot use the API's address")?;
+        Ok(Self { addresses, is_named, key, token })
+    }
+
+    /// A read needs no token that only the node could point to, so it may do without a challenge.
+    pub fn reach(&self, is_read: bool) -> anyhow::Result<Reached> {
+        let mut failure = anyhow!("the node has no address");
+        for address in &self.addresses {
+            let reached = Connection::open(address).and_then(|connection| {
+                if is_read && self.token.is_none() && self.key.is_none() {
+                    return Ok(Reached { connection, advice: GIVE_TOKEN.into() });
+                }
+                self.challenge(connection, address)
+            });
+            match reached {
+                Ok(reached) => return Ok(reached),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+
+    fn challenge(&self, mut connection: Connection, address: &Address) -> anyhow::Result<Reached> {
+        let in_hand = self.token.as_ref().map(|token| token.text.clone());
+        if address.has_tls() && self.has_named_token() {
+            // The certificate shows that this is the host for which the user means the token.
+            connection.token = in_hand;
+            return Ok(Reached { connection, advice: "the token is not this node's".into() });
+        }
+        let challenge = Challenge::new(in_hand.as_deref());
+        let node: Introduction = match connection.get(&challenge.path(), Expected::Json) {
+            Err(error) if Refusal::is_final(&error) => return self.without_proof(address),
+            answer => parse(answer?)?,
+        };
+        self.check_key(node.key, address)?;
+        let (ends, is_proven) = (connection.ends, |token: &String| node.proves(&challenge, token));
+        let mut advice = match &node.token_file {
+            Some(file) => format!(
+                "give `--api-token-file` with the node's token; on the node's machine it is in {file:?}, which only the node's user can read"
+            ),
+            None => GIVE_TOKEN.into(),
+        };
+        let mut token = in_hand.filter(is_proven);
+        if node.ends != ends {
+            if token.take_if(|_| !self.trusts_relay(address, ends, node.ends)).is_some() {
+                advice = format!(
+                    "{address} only passes requests on to the node, so it was not sent the token; if it is your proxy or tunnel, give `--api http://{address}`"
+                );
+            }
+            // A proxy may close a connection after each answer.
+            connection = Connection::open(address)?;
+        } else if token.is_none() && !self.has_named_token() && ends.server.ip().is_loopback() {
+            let file = node.token_file.as_deref().and_then(TokenFile::named);
+            token = file.and_then(|file| file.read().ok()).filter(is_proven);
+        }
+        connection.token = token;
+        Ok(Reached { connection, advice })
+    }
+
+    /// The request goes without a token, and its own answer says what is wrong, if anything is.
+    fn without_proof(&self, address: &Address) -> anyhow::Result<Reached> {
+        #[derive(Deserialize)]
+        struct Status {
+            key: PublicKey,
+        }
+        let advice = if self.token.is_some() {
+            format!(
+                "{address} has not proved that it has this token, so it was not sent it; check `--api` and the token's file, and restart a node that still runs 0.4.0 or older"
+            )
+        } else {
+            GIVE_TOKEN.into()
+        };
+        if self.key.is_some() {
+            let status = Connection::open(address)?.get("/v1/status", Expected::Json);
+            self.check_key(parse::<Status>(status.context(advice.clone())?)?.key, address)?;
+        }
+        Ok(Reached { connection: Connection::open(address)?, advice })
+    }
+
+    fn check_key(&self, found: PublicKey, address: &Address) -> anyhow::Result<()> {
+        ensure!(
+            self.key.is_none_or(|key| key == found),
+            "the node at {address} is not the one of these settings; start that one, or give `--api` with its address"
+        );
+        Ok(())
+    }
+
+    /// Nothing tells a proxy from a thief that relays the challenge, so only the user can vouch for one: by a URL, or by
+    /// naming both the address and the token. On loopback and at the node's own port, `HOST:PORT` means the node itself.
+    fn trusts_relay(&self, address: &Address, own: Ends, at_node: Ends) -> bool {
+        let poses_as_node =
+            own.server.ip().is_loopback() && own.server.port() == at_node.server.port();
+        address.is_url() || (self.is_named && self.has_named_token() && !poses_as_node)
+    }
+
+    fn has_named_token(&self) -> bool {
+        self.token.as_ref().is_some_and(|token| token.is_named)
+    }
+}

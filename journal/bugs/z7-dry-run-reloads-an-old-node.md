@@ -1,0 +1,13 @@
+# Z7. `reload --dry-run` reloads a node of 0.3.0
+
+**Status:** fixed. **Found by:** the outside tester of the operator's tools.
+
+**How it showed.** Between the installation and the restart, a dry run put a roster in force that disowned a confirmed block.
+
+**Cause.** The command assumed that an earlier release refuses an unknown option.
+
+**Fix.** It reads the node's version first, and refuses one before 0.4.0.
+
+**Test.** `a_dry_run_is_not_sent_to_a_node_that_would_reload` in `crates/rhizome/tests/processes/commands.rs`.
+
+**Cost.** One more request.
