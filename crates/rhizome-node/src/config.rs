@@ -13,6 +13,7 @@ use zeroize::Zeroizing;
 use crate::TokenFile;
 use crate::error::MIN_TOKEN_LEN;
 use crate::roster_file::{RosterFiles, RosterSource};
+use crate::sans_io::check_against_disk;
 use crate::store::{Directory, Disk, Label, Ledger, OpenError, Opening, Outline, Store};
 use crate::succession::{self, Descent, Occasion};
 use crate::{ConfigError, Signer, SocketSigner, StartError};
@@ -270,18 +271,8 @@ impl Config {
         saved_epoch: &[u8],
         occasion: Occasion,
     ) -> Result<(), ConfigError> {
-        check_first_height(&self.roster, ledger)?;
-        if let Some(last) = Outline::saved(disk) {
-            let epoch = Descent::saved(saved_epoch);
-            succession::check(
-                &last,
-                &self.roster,
-                epoch,
-                succession::newest_block(ledger),
-                occasion,
-            )?;
-        }
-        Ok(())
+        let last = Outline::saved(disk);
+        check_against_disk(last.as_ref(), &self.roster, ledger, saved_epoch, occasion)
     }
 
     /// Says so if nothing in these settings keeps one producer from taking another's heights.

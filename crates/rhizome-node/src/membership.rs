@@ -9,19 +9,19 @@ use serde::Deserialize;
 use tokio::sync::oneshot;
 use tracing::error;
 
-use crate::config::{check_first_height, check_none_disowned, check_sentries};
+use crate::config::check_sentries;
 use crate::roster_file::{RosterFiles, forget_given_roster};
 use crate::runtime::Shared;
-use crate::store::{GivenRoster, Outline, SaveError};
-use crate::succession::{self, Descent, Occasion, newest_block};
-use crate::{ConfigError, Node, ReloadError, Reloaded, RosterSource, Settings, Stopped};
+use crate::sans_io::check_reload;
+use crate::store::{GivenRoster, SaveError};
+use crate::{Node, ReloadError, Reloaded, RosterSource, Settings, Stopped};
 
 /// How a roster is taken.
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReloadOptions {
     // `rhizome reload` says why this is off.
-    /// Takes the roster even if it [disowns](ConfigError::Disowning) blocks. Nodes that lack those report gaps.
+    /// Takes the roster even if it [disowns](crate::ConfigError::Disowning) blocks. Nodes that lack those report gaps.
     pub disown: bool,
     /// Only says what would change, or why the roster would be refused.
     pub dry_run: bool,
@@ -49,7 +49,7 @@ impl Node {
     }
 
     /// Reads the roster file and the pins of the settings file again, and changes to both or neither.
-    /// It refuses a roster that [disowns](ConfigError::Disowning) blocks which the node holds.
+    /// It refuses a roster that [disowns](crate::ConfigError::Disowning) blocks which the node holds.
     /// A roster that was [given](Self::give_roster) since the file's last edit stays.
     pub async fn reload(&self) -> Result<Reloaded, ReloadError> {
         self.reload_with(ReloadOptions::default()).await
@@ -94,7 +94,7 @@ impl Node {
 
     /// Changes to another roster of the same network. Blocks go on flowing, and cut-offs stay with
     /// their keys. Other nodes need not change at the same moment. It refuses a roster that
-    /// [disowns](ConfigError::Disowning) blocks which the node holds, or that [needs](ConfigError::GenesisNeeded)
+    /// [disowns](crate::ConfigError::Disowning) blocks which the node holds, or that [needs](ConfigError::GenesisNeeded)
     /// a [`genesis`](Roster::with_genesis). The node does not keep the roster for its next start.
     pub async fn set_roster(&self, roster: Roster) -> Result<Reloaded, ReloadError> {
         self.set_peers(Some(roster), None, ReloadOptions::default()).await
@@ -168,27 +168,11 @@ impl Node {
     ) -> Result<(), ReloadError> {
         let transport = &self.0.transport;
         let in_force = transport
-            .ask(|driver| (driver.mesh.config().clone(), driver.mesh.epoch().map(Descent::of)))
+            .ask(|driver| (driver.mesh.config().clone(), driver.mesh.epoch().cloned()))
             .await;
         let (mut next, epoch) = in_force.map_err(rhizome_transport::ReloadError::from)?;
-        if let Some(roster) = &roster
-            && roster.first_height() > next.roster.first_height()
-        {
-            let ledger = self.0.shared.store.ledger();
-            check_first_height(roster, &ledger)?;
-            if !ledger.is_whole() {
-                return Err(ConfigError::FirstHeightRaised.into());
-            }
-        }
-        if let Some(roster) = roster.as_ref().filter(|_| !may_disown) {
-            let ledger = self.0.shared.store.ledger();
-            let new =
-                ledger.disowned_by(roster).filter(|block| !block.is_disowned_by(&next.roster));
-            check_none_disowned(&Vec::from_iter(new.map(|block| block.height)))?;
-        }
         if let Some(roster) = &roster {
-            let newest = newest_block(&self.0.shared.store.ledger());
-            succession::check(&Outline::of(&next.roster), roster, epoch, newest, Occasion::Edit)?;
+            check_reload(&next.roster, roster, &*self.0.shared, epoch.as_ref(), may_disown)?;
         }
         next.roster = roster.map_or(next.roster, Arc::new);
         next.pins = pins.unwrap_or(next.pins);

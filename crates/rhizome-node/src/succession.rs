@@ -13,7 +13,7 @@ use crate::store::{Ledger, Outline};
 
 /// Why a roster is checked.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Occasion {
+pub enum Occasion {
     /// A reload or `config check`. The roster should be able to take office.
     Edit,
     /// The node may have been down during the edits in between, so the roster need only be safe.
