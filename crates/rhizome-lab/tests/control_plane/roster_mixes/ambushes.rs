@@ -10,18 +10,7 @@ impl Story {
     /// The worst that can happen: a bare quorum confirms a block. Then its sound holders are cut off, the faulty forget
     /// it, and the other side is asked for that block and given another for its height.
     pub fn turn_the_tables(&mut self) -> Judged {
-        let height = self.top() + 1;
-        let (producers, newest) = (self.producers_of(height), self.newest().cloned());
-        let (Some(producer), Some(newest)) = (one(&mut self.dice, producers), newest) else {
-            return Ok(());
-        };
-        let quorum = self.bare_quorum(&newest.weights, [producer].into());
-        quorum.iter().for_each(|&node| self.start(node));
-        self.split(&quorum);
-        self.put(producer, height);
-        if !self.run_until(2500, |story| story.confirmed.contains_key(&height))? {
-            return Ok(());
-        }
+        let Some((producer, height)) = self.confirm_at_a_bare_quorum()? else { return Ok(()) };
         self.count(Seen::TablesTurned);
         if self.dice.random() {
             self.operate()?;
@@ -50,6 +39,21 @@ impl Story {
             self.split(&Nodes::new());
         }
         Ok(())
+    }
+
+    /// Cuts a bare quorum off, and puts a block there. Returns its producer and its height, if it is confirmed.
+    pub fn confirm_at_a_bare_quorum(&mut self) -> Judged<Option<(usize, u64)>> {
+        let height = self.top() + 1;
+        let (producers, newest) = (self.producers_of(height), self.newest().cloned());
+        let (Some(producer), Some(newest)) = (one(&mut self.dice, producers), newest) else {
+            return Ok(None);
+        };
+        let quorum = self.bare_quorum(&newest.weights, [producer].into());
+        quorum.iter().for_each(|&node| self.start(node));
+        self.split(&quorum);
+        self.put(producer, height);
+        let is_confirmed = self.run_until(2500, |story| story.confirmed.contains_key(&height))?;
+        Ok(is_confirmed.then_some((producer, height)))
     }
 
     /// A sole producer signs a block that skips a height, shows it to a few, and forgets it with its disk. A quorum then

@@ -6,20 +6,24 @@ use std::time::Duration;
 use rand::RngExt;
 use rhizome_lab::sim::Hollow;
 use rhizome_mesh::{Backend, BlockHash, BlockName, Height, Time};
+use rhizome_node::PublishError;
 
 use super::drafts::Edition;
 use super::kind::{Kind, one};
 use super::story::Story;
 use super::{Breach, Judged, Seen};
-use crate::net::bytes;
+use crate::net::{Put, bytes};
 
 /// A ready node has what was confirmed this long ago, and all that was before its start or its last long pause.
-const READY_LAGS: Duration = Duration::from_secs(5);
+pub const READY_LAGS: Duration = Duration::from_secs(5);
 /// That holds for so many of the newest heights that have blocks, or for its whole window.
-const READY_WINDOW: usize = 64;
+pub const READY_WINDOW: usize = 64;
 /// As in a real node, a request for an absent block polls again each second, and ends after three.
 const POLL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
+/// A `PUT` waits this long for the node's own disk.
+const SYNCED_WITHIN: Duration = Duration::from_secs(10);
+pub const BLOCK_SIZE: usize = 1000;
 
 pub struct Confirmed {
     pub hash: BlockHash,
@@ -40,11 +44,15 @@ pub struct Client {
     pub awake_since: Time,
     /// The blocks that it has put, until they are on the node's disk.
     signing: BTreeMap<u64, BlockHash>,
+    put_at: Time,
     /// The blocks that wait for their 201.
     confirming: BTreeMap<u64, BlockHash>,
     get: Option<Get>,
     /// The last position that it gave the node.
     pub position: Option<u64>,
+    pub cancelled: BTreeSet<BlockName>,
+    /// When the files of each height vanished under this process.
+    pub lost_at: BTreeMap<u64, Time>,
 }
 
 impl Client {
@@ -94,17 +102,43 @@ impl Story {
 
     /// Puts new bytes at a height. If the node has a block there, the client puts that one again.
     pub fn put(&mut self, node: usize, height: u64) {
+        self.put_sized(node, height, BLOCK_SIZE);
+    }
+
+    pub fn put_sized(&mut self, node: usize, height: u64, size: usize) {
         if let Some(block) = self.net.nodes[node].disk.blocks.get(&height) {
+            if self.is_wide() {
+                return self.put_again(node, block.name());
+            }
             self.clients[node].signing.insert(height, block.header.hash());
             return self.log(format_args!("{node} is given {height} again"));
         }
-        let block = bytes(height, 1000, self.dice.random());
-        let (hash, result) = (<Hollow>::hash(&block), self.net.publish(node, height, block));
+        let block = bytes(height, size, self.dice.random());
+        let (hash, result) =
+            (<Hollow>::hash(&block), self.net.publish(node, height, block.clone()));
         self.log(format_args!("{node} is given {height}, {:.6}: {result:?}", hash.to_string()));
         if result.is_ok() {
             self.clients[node].signing.insert(height, hash);
+            self.clients[node].put_at = self.net.now;
+            self.offered.insert(BlockName { height: Height(height), hash }, (node, block));
         }
         self.tally.add(Seen::PutsAtConfirmedHeights, self.confirmed.contains_key(&height));
+    }
+
+    /// Puts bytes that some node has taken before.
+    pub fn put_again(&mut self, node: usize, name: BlockName) {
+        let put = self.net.publish_again(node, name, self.offered[&name].1.clone());
+        self.log(format_args!("{node} is given {} again: {put:?}", name.height.0));
+        match put {
+            Put::Taken => {
+                self.clients[node].signing.insert(name.height.0, name.hash);
+                self.clients[node].put_at = self.net.now;
+            }
+            Put::Later => {}
+            Put::Conflict | Put::TooOld => {
+                self.note(self.check_refusal(node, name, &format!("{put:?} at once"), false));
+            }
+        }
     }
 
     /// Asks a node for a block, unless its client is waiting for one. Half of the time that is a confirmed block.
@@ -131,18 +165,36 @@ impl Story {
     }
 
     /// Takes the answers that a running node has for its client, and judges them.
-    pub fn serve(&mut self, node: usize) -> Judged {
-        self.follow_puts(node)?;
+    pub fn serve(&mut self, node: usize) {
+        self.follow_puts(node);
         if self.cast.kind == Kind::Third {
-            self.clients[node].get = None;
-            return Ok(());
+            return self.clients[node].get = None;
         }
-        self.follow_get(node)?;
-        self.check_readiness(node)?;
-        self.check_gaps(node)
+        let check_readiness = if self.is_wide() {
+            Story::check_readiness_by_the_word
+        } else {
+            Story::check_readiness
+        };
+        for check in [Story::follow_get, check_readiness, Story::check_gaps] {
+            let judged = check(self, node);
+            self.note(judged);
+        }
     }
 
-    fn follow_puts(&mut self, node: usize) -> Judged {
+    /// Ends the `PUT`s whose bytes a real store has refused, or has not got in time.
+    fn end_unsaved_puts(&mut self, node: usize) {
+        let Some(store) = &mut self.net.nodes[node].store else { return };
+        for height in std::mem::take(&mut store.conflicts) {
+            if let Some(hash) = self.clients[node].signing.remove(&height.0) {
+                self.note(self.check_refusal(node, BlockName { height, hash }, "overtaken", false));
+            }
+        }
+        if self.net.now - self.clients[node].put_at > SYNCED_WITHIN {
+            self.clients[node].signing.clear();
+        }
+    }
+
+    fn follow_puts(&mut self, node: usize) {
         for ended in std::mem::take(&mut self.net.nodes[node].confirmations) {
             let height = ended.height.0;
             let Some(hash) = self.clients[node].confirming.remove(&height) else { continue };
@@ -151,8 +203,17 @@ impl Story {
                 self.tally.add(Seen::Confirmed, !self.confirmed.contains_key(&height));
                 let first =
                     self.confirmed.entry(height).or_insert(Confirmed { hash, at: self.net.now });
-                Breach::TwoConfirmed
-                    .unless(first.hash == hash, || format!("{node} at {height}"))?;
+                let is_same = first.hash == hash;
+                self.note(Breach::TwoConfirmed.unless(is_same, || format!("{node} at {height}")));
+            } else if let Err(PublishError::Conflict { .. } | PublishError::TooOld) = ended.result()
+            {
+                let name = BlockName { height: ended.height, hash };
+                self.note(self.check_refusal(
+                    node,
+                    name,
+                    &format!("{ended:?}"),
+                    ended.is_ruled_out,
+                ));
             }
         }
         for (height, hash) in self.clients[node].signing.clone() {
@@ -173,7 +234,7 @@ impl Story {
                 self.net.begin_confirming(node, height);
             }
         }
-        Ok(())
+        self.end_unsaved_puts(node);
     }
 
     fn follow_get(&mut self, node: usize) -> Judged {
@@ -234,7 +295,9 @@ impl Story {
         self.highest_floor = self.highest_floor.max(this.disk.floor);
         let Some(&(from, to)) = this.disk.gaps.last() else { return Ok(()) };
         let closed = self.top().saturating_sub(this.config.retain_blocks as u64);
-        let is_true = to <= closed.max(self.refounded_above) || self.is_disowned(to);
+        let is_true = to <= closed.max(self.refounded_above)
+            || self.has_left_window(node, to)
+            || self.is_disowned(to);
         Breach::FalseGap.unless(is_true, || format!("{node} from {from} to {to}"))
     }
 

@@ -66,7 +66,8 @@ impl Draft {
             |at: usize| if cast.kind == Kind::Terms { TERMS[at].clone() } else { 1..=u64::MAX };
         let producers = nodes.iter().enumerate().map(|(at, &node)| (node, Producer::of(term(at))));
         let are_peers = count > 1 && cast.kind != Kind::Terms;
-        let schedule = if are_peers && dice.random_bool(0.2) {
+        // The turns of a producer that is lost would get no blocks.
+        let schedule = if are_peers && cast.kind != Kind::Returning && dice.random_bool(0.2) {
             Schedule::Turns { length: 2 }
         } else {
             Schedule::Any

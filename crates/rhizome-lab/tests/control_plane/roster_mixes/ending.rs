@@ -26,6 +26,7 @@ impl Story {
             wire.heal();
             (wire.loss, wire.stragglers) = (0.0, 0.0);
         }
+        self.end_troubles();
         self.cast.liars.iter().for_each(|&liar| self.net.stop(liar));
         if self.cast.kind == Kind::Overlap && !self.offices.is_empty() {
             let like = self.last().draft.clone();
@@ -37,8 +38,16 @@ impl Story {
             Kind::Absent => self.announce_absent_witnesses(),
             Kind::Small => self.replace_one_of_three(),
             Kind::Emptied => self.empty_the_holders(),
+            Kind::Replaced => self.replace_the_disks(),
+            Kind::Returning => self.lose_and_readmit_a_quorum(),
             _ => Ok(()),
-        }
+        }?;
+        if self.is_wide() { self.put_the_window_again() } else { Ok(()) }
+    }
+
+    pub fn await_answers(&mut self) -> Judged {
+        let are_answered = |story: &Story| !story.clients.iter().any(|client| client.is_putting());
+        self.run_until(ANSWER_WITHIN_MS, are_answered).map(drop)
     }
 
     /// Demands progress. Each cure is tried only where the design says that it may be needed.
@@ -83,7 +92,7 @@ impl Story {
         self.demand(None)
     }
 
-    fn demand(&mut self, staying: Option<&Weights>) -> Judged {
+    pub fn demand(&mut self, staying: Option<&Weights>) -> Judged {
         if self.roll_out(staying)? { Ok(()) } else { Err(self.stall()) }
     }
 
@@ -239,7 +248,7 @@ impl Story {
         self.demand(None)
     }
 
-    fn stall(&self) -> (Breach, String) {
+    pub fn stall(&self) -> (Breach, String) {
         let state = |node| {
             let post = self.status(node).map(|(post, office)| (post.phase, office.number));
             let mesh = self.net.nodes[node].mesh.as_ref().expect("a running node");

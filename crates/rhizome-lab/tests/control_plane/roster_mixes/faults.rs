@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
-use rhizome_mesh::{Height, Origin};
+use rhizome_mesh::{BlockName, Height, Origin};
 
 use super::Seen;
 use super::clients::{Client, Confirmed};
@@ -26,10 +26,12 @@ impl Story {
         if is_new || !self.file(node).admits(&self.cast, node) {
             self.load(node, self.editions.len() - 1);
         }
-        if self.file(node).admits(&self.cast, node) {
+        if self.file(node).admits(&self.cast, node) && self.takes_at_a_start(node) {
+            self.change_window(node);
             self.log(format_args!("{node} starts with roster {}", self.files[node]));
             self.net.start(node);
             self.clients[node] = Client::new(self.net.now);
+            self.seat_judge(node);
         }
     }
 
@@ -107,11 +109,18 @@ impl Story {
         let Some(name) = recent.choose(&mut self.dice).map(|header| header.name()) else { return };
         self.log(format_args!("the holders of {} cancel it", name.height.0));
         for node in self.running() {
-            let (now, held) = (self.net.now, self.net.nodes[node].disk.blocks.get(&name.height.0));
+            let held = self.net.nodes[node].disk.blocks.get(&name.height.0);
             if held.is_some_and(|block| block.name() == name) {
-                self.net.mesh(node).cancel(now, name);
+                self.cancel_at(node, name);
             }
         }
+    }
+
+    pub fn cancel_at(&mut self, node: usize, name: BlockName) {
+        let now = self.net.now;
+        self.net.mesh(node).cancel(now, name);
+        self.clients[node].cancelled.insert(name);
+        self.cancelled.insert(name);
     }
 
     pub fn change_weather(&mut self) {

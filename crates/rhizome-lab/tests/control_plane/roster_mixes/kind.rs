@@ -50,6 +50,10 @@ pub enum Kind {
     Emptied,
     /// Over 64 members have stake, so the witnesses are drawn.
     Large,
+    /// In the end every witness's disk is replaced, one by one. Only wide histories have this kind and the next.
+    Replaced,
+    /// In the end a quorum is lost, and returns after the refounding.
+    Returning,
 }
 
 impl Kind {
@@ -109,7 +113,7 @@ impl Cast {
     pub fn draw(kind: Kind, dice: &mut Dice) -> Cast {
         let public = match kind {
             Kind::Small => 4,
-            Kind::FromJuries | Kind::Refound | Kind::Emptied => 8,
+            Kind::FromJuries | Kind::Refound | Kind::Emptied | Kind::Returning => 8,
             Kind::Large => dice.random_range(66..=80),
             _ => dice.random_range(5..=8),
         };

@@ -8,6 +8,8 @@
 //! 5. A ready node has a block at each recent height that was confirmed 5 s ago, or before its start.
 //! 6. No confirmed block is passed without a delivery or a `gap`, and no `gap` is false.
 //!
+//! The [`wide`] histories have more kinds of trouble, and are held to more.
+//!
 //! `MIXES=FIRST..END` plays other seeds, and prints the history if that is just one.
 //! `MIX_KIND=Swap` plays only those of one [`Kind`].
 
@@ -21,21 +23,19 @@ mod lies;
 mod offices;
 mod operator;
 mod rift;
+mod runs;
 mod story;
+mod wide;
 mod wire;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
-use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Mutex;
-use std::thread;
 
 use self::kind::Kind;
-use self::story::Story;
+use self::runs::{Plot, play, seeds};
 
 /// Unlike `SmallRng`, this one draws the same on every platform and in every release.
 type Dice = rand::rngs::Xoshiro256PlusPlus;
-/// A breach ends the history. It comes with the node and the height that it concerns.
+/// A breach comes with the node and the height that it concerns. A history goes on after a wrong answer.
 type Judged<T = ()> = Result<T, (Breach, String)>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,6 +48,26 @@ enum Breach {
     FalseReady,
     SilentGap,
     FalseGap,
+    /// No sound witness in office has a confirmed block of the window.
+    NoCustodian,
+    /// All say "healthy", and a witness whose disk was replaced lacks such a block.
+    HealthyTooSoon,
+    /// Confirmed bytes got a 409 from a node that has them.
+    ConfirmedRefused,
+    /// Confirmed bytes got a 409 from a producer that has lost them.
+    ForgottenRefused,
+    /// Witnesses have ruled out the only block that was signed for a height.
+    UndisputedRefused,
+    /// A producer has pruned an unconfirmed block of its own, with only its own above it.
+    AcceptedPruned,
+    /// The same, with other producers' blocks above it.
+    AcceptedPushedOut,
+    PrunedEarly,
+    /// A node is ready, long after it has lost the file of a delivered block.
+    ReadyWithoutFile,
+    /// A running node has refused the roster whose witnesses are in office.
+    RosterRefused,
+    StartRefused,
     Panic,
 }
 
@@ -84,6 +104,19 @@ enum Seen {
     CuredByTheAbandonedRoster,
     CuredByRefounding,
     CuredByOneMoreBlock,
+    /// Over 64 blocks were accepted in a row.
+    LongBursts,
+    /// Confirmed bytes were put again: a chance for a false 409.
+    RepeatedPuts,
+    PrunedOwnBlocks,
+    SilentJudges,
+    RefusedHeaders,
+    FailedReads,
+    LostFiles,
+    UpsetPositions,
+    RefusedRosters,
+    ReplacedDisks,
+    ReturnedQuorums,
 }
 
 /// The least that a hundred histories must have seen. Most are about half of what they do see.
@@ -113,39 +146,14 @@ impl Tally {
     }
 }
 
-fn seeds() -> Range<u64> {
-    let Ok(text) = std::env::var("MIXES") else { return 0..68 };
-    let (first, end) = text.split_once("..").expect("FIRST..END");
-    first.parse().expect("a number")..end.parse().expect("a number")
-}
-
 #[test]
 fn changes_of_witnesses_amid_faults_give_no_wrong_answer_and_no_stall() {
-    let only = std::env::var("MIX_KIND").ok();
-    let is_wanted =
-        |&seed: &u64| only.as_ref().is_none_or(|only| *only == format!("{:?}", Kind::of(seed)));
-    let (queue, count) = (Mutex::new(seeds().filter(is_wanted)), seeds().count());
-    let found = Mutex::new((Tally::default(), BTreeMap::<_, Vec<_>>::new()));
-    let play = || {
-        while let Some(seed) = { queue.lock().unwrap().next() } {
-            let mut story = Story::new(seed, count == 1);
-            let ending = catch_unwind(AssertUnwindSafe(|| story.play()));
-            let (tally, breaches) = &mut *found.lock().unwrap();
-            story.tally.0.into_iter().for_each(|(seen, times)| tally.add(seen, times));
-            if let Err((breach, details)) = ending.unwrap_or(Err((Breach::Panic, String::new()))) {
-                println!("seed {seed}, {:?}: {breach:?} {details}", story.cast.kind);
-                breaches.entry((breach, story.cast.kind)).or_default().push(seed);
-            }
-        }
-    };
-    let threads = thread::available_parallelism().map_or(1, usize::from);
-    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(play))));
-
-    let (tally, breaches) = found.into_inner().unwrap();
-    println!("{:?}", tally.0);
-    assert!(breaches.is_empty(), "the seeds that broke a promise: {breaches:?}");
-    for (seen, least) in LEAST.into_iter().filter(|_| only.is_none()) {
-        let times = tally.0.get(&seen).copied().unwrap_or(0);
-        assert!(times >= least * count / 100, "too little happened: {seen:?} {times} times");
-    }
+    let plots = seeds(0..68).map(|seed| Plot { seed, kind: Kind::of(seed), troubles: None });
+    let findings = play(plots, None);
+    assert!(
+        findings.breaches.is_empty(),
+        "the seeds that broke a promise: {:?}",
+        findings.breaches
+    );
+    findings.assert_seen(&LEAST);
 }

@@ -92,11 +92,18 @@ impl Story {
             let genesis = Genesis::after(USURPED + number as u64, &roster.wish(u64::MAX), 0);
             roster = Arc::new((*roster).clone().with_genesis(genesis));
         }
-        if self.net.nodes[node].mesh.is_some() {
+        // The refusal says that a start takes the roster.
+        let must_restart = !self.takes_at_a_reload(node, number);
+        if must_restart {
+            self.stop(node);
+        } else if self.net.nodes[node].mesh.is_some() {
             let now = self.net.now;
             self.net.mesh(node).set_roster(now, &roster).expect("a roster that may follow");
         }
         (self.net.nodes[node].config.roster, self.files[node]) = (roster, number);
+        if must_restart {
+            self.start(node);
+        }
     }
 
     /// Makes the next edit, once `status` shows that the last one is done. A hasty operator does not wait for that.
@@ -110,6 +117,7 @@ impl Story {
             return Ok(());
         }
         let mut like = self.last().draft.clone();
+        self.change_trust(&mut like);
         match kind {
             Kind::Crashes | Kind::Liars | Kind::Disks | Kind::Third
                 if self.dice.random_bool(0.3) =>
@@ -232,12 +240,13 @@ impl Story {
 
     /// Writes a roster that admits all live nodes, with a `genesis` above all that has been signed.
     pub fn refound(&mut self, mut draft: Draft) {
-        draft.stakes.retain(|node, _| !self.gone.contains(node));
+        draft.stakes.retain(|node, _| !self.gone.contains(node) || self.producers.contains(node));
         for node in self.live().into_iter().filter(|&node| node < self.cast.public) {
             draft.stakes.entry(node).or_default();
         }
         self.refounded_above = self.top();
         let witnesses = self.press.print(&self.cast, draft.clone()).roster.wish(self.top() + 1);
+        self.forfeit_blocks(&self.cast.weights(&witnesses));
         let number = self.newest().map_or(0, |newest| newest.number);
         draft.genesis = Some(Genesis::after(number, &witnesses, self.refounded_above));
         self.write(draft);

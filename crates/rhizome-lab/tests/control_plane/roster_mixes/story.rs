@@ -1,20 +1,23 @@
 //! One history: its nodes, the passing of its time, and the order of what happens.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Arguments;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use rhizome_mesh::{Height, Pin, Time, WithoutPosition};
+use rhizome_mesh::{BlockName, Height, Pin, Time, WithoutPosition};
 
 use super::clients::{Client, Confirmed};
 use super::drafts::{Draft, Edition, Press};
 use super::kind::{Cast, Kind, Nodes, one};
 use super::offices::Office;
+use super::runs::Plot;
+use super::wide::{self, Wide};
 use super::wire::Wire;
-use super::{Dice, Judged, Seen, Tally};
+use super::{Breach, Dice, Judged, Seen, Tally};
 use crate::net::{Disk, Net, pin};
 
 /// Clients look at every node this often.
@@ -23,7 +26,7 @@ const LOOK_EVERY_MS: u64 = 20;
 const STEPS: usize = 160;
 const GAPS_MS: [u64; 5] = [0, 20, 100, 300, 800];
 
-type Action = fn(&mut Story) -> Judged;
+pub type Action = fn(&mut Story) -> Judged;
 
 pub struct Story {
     pub cast: Cast,
@@ -31,6 +34,9 @@ pub struct Story {
     pub net: Net,
     pub wire: Rc<RefCell<Wire>>,
     pub tally: Tally,
+    /// The first breach of each kind.
+    pub breaches: BTreeMap<Breach, String>,
+    pub wide: Wide,
     is_told: bool,
 
     pub press: Press,
@@ -49,15 +55,19 @@ pub struct Story {
 
     pub clients: Vec<Client>,
     pub confirmed: BTreeMap<u64, Confirmed>,
+    /// The bytes that clients have put, each with the node that took them.
+    pub offered: BTreeMap<BlockName, (usize, Bytes)>,
+    /// The blocks that any client has cancelled.
+    pub cancelled: BTreeSet<BlockName>,
     pub highest_floor: u64,
     pub refounded_above: u64,
 }
 
 impl Story {
     /// With `is_told` it prints what happens.
-    pub fn new(seed: u64, is_told: bool) -> Story {
+    pub fn new(&Plot { seed, kind, ref troubles }: &Plot, is_told: bool) -> Story {
         let mut dice = Dice::seed_from_u64(seed);
-        let cast = Cast::draw(Kind::of(seed), &mut dice);
+        let cast = Cast::draw(kind, &mut dice);
         let (press, count) = (Press::new(&cast), cast.keys.len());
         let first = press.print(&cast, Draft::first(&cast, &mut dice));
         let mut net = Net::new(count, (*first.roster).clone()).with_seed(seed);
@@ -67,8 +77,11 @@ impl Story {
 
         // A skip is put to the test only once the watermark passes it.
         let windows = &[[4, 4], [8, 8], [6, 16], [128, 128], [128, 128], [128, 128]];
-        let windows =
-            *windows[..if cast.kind.is_sole() { 4 } else { 6 }].choose(&mut dice).expect("windows");
+        let windows = match troubles {
+            Some(_) => &wide::WINDOWS,
+            None => &windows[..if kind.is_sole() { 4 } else { 6 }],
+        };
+        let windows = *windows.choose(&mut dice).expect("windows");
         let outsiders = Vec::from_iter(cast.hidden_producer.into_iter().chain(cast.follower));
         for (index, node) in net.nodes.iter_mut().enumerate() {
             node.is_liar = cast.liars.contains(&index);
@@ -95,6 +108,8 @@ impl Story {
             net,
             wire,
             tally: Tally::default(),
+            breaches: BTreeMap::new(),
+            wide: Wide::default(),
             is_told,
             press,
             editions: Vec::new(),
@@ -106,6 +121,8 @@ impl Story {
             stirred: None,
             clients: (0..count).map(|_| Client::default()).collect(),
             confirmed: BTreeMap::new(),
+            offered: BTreeMap::new(),
+            cancelled: BTreeSet::new(),
             highest_floor: 0,
             refounded_above: 0,
             cast,
@@ -115,6 +132,9 @@ impl Story {
             "{kind:?}: {faulty:?} are faulty, {liars:?} lie, and {outsiders:?} pin {sentries:?}"
         ));
         story.found(&first.draft);
+        if let Some(troubles) = troubles {
+            story.widen(troubles, windows);
+        }
         story
     }
 
@@ -151,9 +171,10 @@ impl Story {
             (0.7, Story::turn_the_tables),
             (0.7, Story::forget_a_header),
         ];
-        let actions = usual.map(|(weight, action)| {
-            (weight * [0.4, 1.0, 2.0].choose(&mut self.dice).expect("a factor"), action)
-        });
+        let actions =
+            Vec::from_iter(usual.into_iter().chain(self.wide_actions()).map(|(weight, action)| {
+                (weight * [0.4, 1.0, 2.0].choose(&mut self.dice).expect("a factor"), action)
+            }));
         for _ in 0..if self.cast.kind == Kind::Large { STEPS / 2 } else { STEPS } {
             let (_, action) =
                 actions.choose_weighted(&mut self.dice, |&(weight, _)| weight).expect("an action");
@@ -167,13 +188,13 @@ impl Story {
         self.finish()
     }
 
-    fn once(&mut self, action: fn(&mut Story)) -> Judged {
+    pub fn once(&mut self, action: fn(&mut Story)) -> Judged {
         action(self);
         Ok(())
     }
 
     /// Does something at one running node or, among many, at about a seventh of them.
-    fn at_running(&mut self, action: fn(&mut Story, usize)) -> Judged {
+    pub fn at_running(&mut self, action: fn(&mut Story, usize)) -> Judged {
         for _ in 0..self.cast.public.div_ceil(8) {
             let running = self.running();
             if let Some(node) = one(&mut self.dice, running) {
@@ -192,10 +213,17 @@ impl Story {
         for _ in 0..ms.div_ceil(LOOK_EVERY_MS) {
             self.end_pauses();
             self.net.run(LOOK_EVERY_MS);
+            if self.is_wide() {
+                self.follow_windows();
+            }
             for node in self.running() {
                 self.give_position(node);
-                self.serve(node)?;
+                self.give_verdicts(node);
+                self.serve(node);
                 self.read_status(node)?;
+            }
+            if self.is_wide() {
+                self.check_disks();
             }
             let newest = self.net.signed.iter().rev().take(4).rev().map(|header| header.name());
             self.wire.borrow_mut().lies.newest = newest.collect();
@@ -210,10 +238,16 @@ impl Story {
     fn give_position(&mut self, node: usize) {
         let (this, now) = (&self.net.nodes[node], self.net.now);
         let newest = this.disk.delivered.keys().next_back().copied().unwrap_or(0);
-        if this.config.roster.without_position() == Some(WithoutPosition::WaitsByDefault)
-            && self.clients[node].position.replace(newest) != Some(newest)
+        let position = if self.is_wide() {
+            self.wide_position(node, newest)
+        } else {
+            let need = this.config.roster.without_position();
+            (need == Some(WithoutPosition::WaitsByDefault)).then_some(newest)
+        };
+        if let Some(position) = position
+            && self.clients[node].position.replace(position) != Some(position)
         {
-            self.net.mesh(node).set_position(now, Height(newest));
+            self.net.mesh(node).set_position(now, Height(position));
         }
     }
 
@@ -240,6 +274,16 @@ impl Story {
     pub fn log(&self, event: Arguments<'_>) {
         if self.is_told {
             println!("{:8.3} {event}", (self.net.now - Time::ZERO).as_secs_f64());
+        }
+    }
+
+    /// Keeps a breach, if it is the first of its kind.
+    pub fn note(&mut self, judged: Judged) {
+        if let Err((breach, details)) = judged
+            && !self.breaches.contains_key(&breach)
+        {
+            self.log(format_args!("BREACH {breach:?} {details}"));
+            self.breaches.insert(breach, details);
         }
     }
 
