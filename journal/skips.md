@@ -1,6 +1,6 @@
 # Skips: a header's word counts only once the witnesses have promised it
 
-**A height that a sole producer skips is no `gap` once over half of the witnesses have promised to give no receipt there, and have had nothing there.** Before, a node believed the header unless members remembered a block that refuted it.
+**A height that a sole producer skips is no `gap` once a quorum of the witnesses have promised to give no receipt there, and have had nothing there.** Until [RC4](bugs/rc4-one-empty-disk-gives-a-silent-gap.md) over half sufficed, as below. Before, a node believed the header unless members remembered a block that refuted it.
 
 ## The problem
 

@@ -4,6 +4,9 @@
 //! it goes by, as it does for a [poll](crate::polls), and answers with a [`Tally`]: a few *candidates*, besides which a
 //! majority held nothing. Each majority has a holder of a confirmed block, so that block is a candidate.
 //!
+//! Any node canvasses before it denies a block by hash. Those canvasses are kept apart, since a majority will not do
+//! for them: they take a quorum.
+//!
 //! Invariants:
 //! - A node that is not asked, and refuses no block, asks nothing.
 //! - A tally is never taken for younger than the answers on which it rests, so a circle of pins cannot renew one.
@@ -16,7 +19,7 @@ use std::time::Duration;
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::config::READY_WINDOW;
 use rhizome_multicast::time::STALE_AFTER;
-use rhizome_wire::names::{BlockHash, Height};
+use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::wire::{Canvass, Post, Tallies, Tally};
 
 use crate::polls::{MAX_HOPS, Polls, Turn};
@@ -76,6 +79,7 @@ pub(crate) struct Canvasses {
     questions: BTreeMap<Height, Question>,
     /// The heights that each neighbour has asked about.
     askers: BTreeMap<PeerId, BTreeMap<Height, Asked>>,
+    is_for_denial: bool,
     /// The reports are those of pins.
     is_second_hand: bool,
     send_at: Time,
@@ -83,7 +87,33 @@ pub(crate) struct Canvasses {
     spent_until: Time,
 }
 
+/// What this node can say of a height itself.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Own {
+    Holds(BlockHash),
+    Nothing,
+    CannotTell,
+}
+
+impl Own {
+    fn tally(self, height: Height) -> Tally {
+        let held = if let Own::Holds(hash) = self { Some(hash) } else { None };
+        let (candidates, is_final) = (Vec::from_iter(held), held.is_some());
+        Tally { height, candidates, age: Duration::ZERO, is_final, held }
+    }
+}
+
 impl Canvasses {
+    pub fn for_denials() -> Canvasses {
+        Canvasses { is_for_denial: true, ..Canvasses::default() }
+    }
+
+    /// The latest time before which this block is known not to have been confirmed, unless the witnesses have pruned it.
+    pub fn denied_at(&self, now: Time, name: BlockName, own: Own, polls: &Polls) -> Option<Time> {
+        let tally = self.tally(now, name.height, own, polls)?;
+        (!tally.candidates.contains(&name.hash)).then(|| now - tally.age)
+    }
+
     /// Asks for reports as of `since`, unless that has been done.
     pub fn want(&mut self, now: Time, height: Height, wanted: (Time, Turn)) {
         self.renew(now, height, wanted, wanted.0).is_own = true;
@@ -170,8 +200,8 @@ impl Canvasses {
             for part in asked.chunks(Canvass::MAX_HEIGHTS) {
                 let (heights, times): (Vec<_>, Vec<_>) = part.iter().copied().unzip();
                 let max_age = now - times.into_iter().fold(Time::ZERO, Time::max);
-                requests
-                    .push((member, Canvass { stamp: polls.stamp(now), hops, max_age, heights }));
+                let (stamp, is_for_denial) = (polls.stamp(now), self.is_for_denial);
+                requests.push((member, Canvass { stamp, hops, max_age, heights, is_for_denial }));
             }
         }
         if let Some(most) = requests.chunk_by(|one, next| one.0 == next.0).map(<[_]>::len).max() {
@@ -184,7 +214,9 @@ impl Canvasses {
     /// The open heights: the first of each asker and of this node, then the second of each, and so on.
     fn in_turn(&mut self, polls: &Polls) -> Vec<Height> {
         let mut open = Vec::from_iter(&mut self.questions);
-        open.retain_mut(|(_, question)| question.is_open(polls));
+        open.retain_mut(|(_, question)| {
+            question.is_open(Electorate { polls, denies: self.is_for_denial })
+        });
         open.sort_by_key(|(_, question)| question.queued_at);
         let own = Vec::from_iter((0..open.len()).filter(|&index| open[index].1.is_own));
         let queues = self.askers.values().map(|asked| {
@@ -232,31 +264,33 @@ impl Canvasses {
         }
     }
 
-    /// Answers with what is known so far. `held_at` gives this node's own block at a height.
+    /// Answers with what is known so far. `own_at` gives this node's own word on a height.
     pub fn answer(
         &self,
         now: Time,
         canvass: &Canvass,
-        (post, held_at): (Post, impl Fn(Height) -> Option<BlockHash>),
+        (post, own_at): (Post, impl Fn(Height) -> Own),
         polls: &Polls,
     ) -> Tallies {
-        let tallies = canvass.fitting(canvass.heights.iter().filter_map(|&height| {
-            let held = held_at(height);
-            let (candidates, is_final) = (Vec::from_iter(held), held.is_some());
-            let own = Tally { height, candidates, age: Duration::ZERO, is_final, held };
-            if canvass.hops == 0 { Some(own) } else { self.tally(now, own, polls) }
-        }));
-        Tallies { stamp: canvass.stamp, post, is_settled: polls.is_settled(), tallies }
+        let tallies =
+            canvass.fitting(canvass.heights.iter().filter_map(|&height| match own_at(height) {
+                own if canvass.hops > 0 => self.tally(now, height, own, polls),
+                Own::CannotTell => None,
+                own => Some(own.tally(height)),
+            }));
+        let (is_settled, is_for_denial) = (polls.is_settled(), self.is_for_denial);
+        Tallies { stamp: canvass.stamp, post, is_settled, is_for_denial, tallies }
     }
 
-    /// Sums up the reports and this node's `own`, if they are a majority.
-    fn tally(&self, now: Time, own: Tally, polls: &Polls) -> Option<Tally> {
-        let question = self.questions.get(&own.height);
+    /// Sums up the reports and this node's `own` word, if they are enough.
+    fn tally(&self, now: Time, height: Height, own: Own, polls: &Polls) -> Option<Tally> {
+        let (question, voters) =
+            (self.questions.get(&height), Electorate { polls, denies: self.is_for_denial });
         let wanted = question.filter(|_| self.is_second_hand == polls.is_second_hand())?.wanted;
-        let (mut reports, mut with_me) =
-            (Vec::from_iter(self.reports(own.height)), !polls.is_second_hand());
+        let mut with_me = !polls.is_second_hand() && own != Own::CannotTell;
+        let (mut reports, own) = (Vec::from_iter(self.reports(height)), own.tally(height));
         reports.sort_by_key(|(_, report)| Reverse(report.as_of()));
-        let since = majority_as_of(&reports, with_me, polls)?.min(wanted) - STRAGGLE;
+        let since = voters.as_of(&reports, with_me)?.min(wanted) - STRAGGLE;
         reports.retain(|(_, report)| report.as_of() >= since);
 
         let named = reports.iter().flat_map(|(_, report)| &report.tally.candidates);
@@ -272,17 +306,20 @@ impl Canvasses {
         for &hash in candidates.iter().rev() {
             let (mut rest, still_with_me) = (reports.clone(), with_me && own.held != Some(hash));
             rest.retain(|(_, report)| !report.tally.candidates.contains(&hash));
-            if is_majority(&rest, still_with_me, polls) {
+            if voters.are_enough(&rest, still_with_me) {
                 (reports, with_me) = (rest, still_with_me);
             }
         }
         candidates.retain(|&hash| holders(&reports, hash, with_me) > 0);
+        if self.is_for_denial && candidates.len() > Tally::MAX_CANDIDATES {
+            return None;
+        }
         candidates.truncate(Tally::MAX_CANDIDATES);
 
         // This node may yet store a block if it has none.
         let is_final = candidates.len() == 1
-            && majority_as_of(&reports, with_me && own.is_final, polls) == Some(Time::MAX);
-        let age = now - majority_as_of(&reports, with_me, polls)?.min(now);
+            && voters.as_of(&reports, with_me && own.is_final) == Some(Time::MAX);
+        let age = now - voters.as_of(&reports, with_me)?.min(now);
         Some(Tally { candidates, age, is_final, ..own })
     }
 }
@@ -292,24 +329,39 @@ impl Question {
         self.reports.get(&member).is_none_or(|report| report.as_of() < self.wanted)
     }
 
-    fn is_open(&mut self, polls: &Polls) -> bool {
+    fn is_open(&mut self, voters @ Electorate { polls, .. }: Electorate<'_>) -> bool {
         if self.is_asked && !self.is_answered && !polls.is_second_hand() {
             let fresh = self.reports.iter().filter(|&(&member, _)| !self.awaits(member));
-            self.is_answered = polls.is_most(fresh.map(|(&id, report)| (id, report.post)), true);
+            self.is_answered =
+                voters.are_enough(&Vec::from_iter(fresh.map(|(&id, report)| (id, report))), true);
         }
         !self.is_answered && polls.members().any(|member| self.awaits(member))
     }
 }
 
-fn is_majority(reports: &[(PeerId, &Report)], with_me: bool, polls: &Polls) -> bool {
-    polls.is_most(reports.iter().map(|&(member, report)| (member, report.post)), with_me)
+/// Those whom this node goes by.
+#[derive(Clone, Copy)]
+struct Electorate<'a> {
+    polls: &'a Polls,
+    denies: bool,
 }
 
-/// The latest time as of which these reports, the latest first, are a majority.
-fn majority_as_of(reports: &[(PeerId, &Report)], with_me: bool, polls: &Polls) -> Option<Time> {
-    let counts = Vec::from_iter(0..=reports.len());
-    match counts.partition_point(|&count| !is_majority(&reports[..count], with_me, polls)) {
-        0 => Some(Time::MAX),
-        fewest => reports.get(fewest - 1).map(|(_, report)| report.as_of()),
+impl Electorate<'_> {
+    fn are_enough(self, reports: &[(PeerId, &Report)], with_me: bool) -> bool {
+        let who = reports.iter().map(|&(member, report)| (member, report.post));
+        if self.denies {
+            self.polls.is_quorum(who, with_me)
+        } else {
+            self.polls.is_most(who, with_me)
+        }
+    }
+
+    /// The latest time as of which these reports, the latest first, are enough.
+    fn as_of(self, reports: &[(PeerId, &Report)], with_me: bool) -> Option<Time> {
+        let counts = Vec::from_iter(0..=reports.len());
+        match counts.partition_point(|&count| !self.are_enough(&reports[..count], with_me)) {
+            0 => Some(Time::MAX),
+            fewest => reports.get(fewest - 1).map(|(_, report)| report.as_of()),
+        }
     }
 }

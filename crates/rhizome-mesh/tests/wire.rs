@@ -221,8 +221,13 @@ fn epoch_vectors() -> Vec<(&'static str, Vec<u8>)> {
     };
     let (closed, names) = (vec![Height(3)..=Height(4)], vec![name(9, 7, true), name(7, 6, false)]);
     let (floor, proven) = (Height(2), vec![Height(2)..=Height(2)]);
-    let canvass =
-        Canvass { stamp, hops: 2, max_age: Duration::from_micros(5), heights: vec![Height(7)] };
+    let canvass = Canvass {
+        stamp,
+        hops: 2,
+        max_age: Duration::from_micros(5),
+        heights: vec![Height(7)],
+        is_for_denial: false,
+    };
     let tally = |height, is_final, held| Tally {
         height: Height(height),
         candidates: vec![[4; 32].into()],
@@ -233,7 +238,16 @@ fn epoch_vectors() -> Vec<(&'static str, Vec<u8>)> {
     let tallies = vec![tally(7, true, 4), tally(8, false, 5)];
     written([
         ("canvass", Frame::Canvass(canvass)),
-        ("tallies", Frame::Tallies(Tallies { stamp, post, is_settled: true, tallies })),
+        (
+            "tallies",
+            Frame::Tallies(Tallies {
+                stamp,
+                post,
+                is_settled: true,
+                is_for_denial: false,
+                tallies,
+            }),
+        ),
         ("roll-call", Frame::RollCall),
         ("post", Frame::Post(post)),
         ("epoch-page", Frame::EpochPage { epoch, page: 1, bytes: &[0xee; 4] }),

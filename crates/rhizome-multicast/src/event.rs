@@ -2,6 +2,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 pub use rhizome_congestion::Rates;
+use rhizome_link::Time;
 use rhizome_overlay::PublicKey;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockHash, BlockName, Height};
@@ -94,6 +95,8 @@ pub struct Beginning {
 pub struct Fetched {
     /// What was asked for.
     pub name: BlockName,
+    /// This answers the calls for that name which were made up to this time. Later ones go on waiting.
+    pub calls_until: Time,
     /// The block, or why it has not come in time.
     pub block: Result<Block, NoBlock>,
 }
@@ -101,7 +104,8 @@ pub struct Fetched {
 /// Why a call to `Mesh::fetch` ended without the block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NoBlock {
-    /// The node was ready and running all through the search, asked the whole mesh, and had no offer.
+    /// The node was ready and running all through the search, asked the whole mesh, and had no offer. A quorum of the
+    /// witnesses have no such block. All of that was asked after the call.
     NotFound,
     /// A neighbour has offered the block, or part of it is here.
     Arriving,

@@ -146,7 +146,8 @@ pub enum PublishError {
 /// Why a block that was asked for by hash did not come.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub enum FetchError {
-    /// The node was ready and in touch for the five seconds of its search, and no node has offered the block.
+    /// The node was ready and in touch for the five seconds of its search, no node has offered the block, and a quorum
+    /// of the witnesses have said since the call that they lack it.
     #[error("no node in reach has this block")]
     NotFound,
     /// The block is on offer or on its way. Asking again within a second loses nothing.

@@ -41,7 +41,7 @@ impl Asker {
         Some(name)
     }
 
-    pub fn answered<B: Backend>(&mut self, now: Time, Fetched { name, block }: Fetched) {
+    pub fn answered<B: Backend>(&mut self, now: Time, Fetched { name, block, .. }: Fetched) {
         let answer = match block {
             Ok(block) if B::matches(&block.chunks, &name.hash) => Answer::Bytes(Hash(name.hash.0)),
             Ok(block) => Answer::Bytes(Hash::of(&block.bytes())),

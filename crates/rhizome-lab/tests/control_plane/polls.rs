@@ -120,6 +120,9 @@ fn a_majority_stays_ready_without_the_producer() {
     confirm(&mut net, 1);
     (0..3).for_each(|node| net.stop(node));
     assert!(!net.run_until(20_000, |net| !net.is_ready(6)));
+    assert_eq!(net.request(6, 2), "not_ready");
+    net.start(2);
+    assert!(net.run_until(20_000, |net| net.is_ready(2)));
     assert_eq!(net.request(6, 2), "404");
 }
 

@@ -296,9 +296,12 @@ fn witnesses_that_were_away_vouch_for_the_skips_that_they_missed() {
     assert_eq!(Vec::from_iter((1..=201).filter(|&height| disk.is_gap(height))), [200, 201]);
 }
 
+/// Of the four that stop, those before `first_away` are back at once, without their proofs.
 #[test]
-fn a_full_table_waits_for_witnesses_that_restart_but_not_for_ever() {
-    for (away_ms, is_gap) in [(15_000, false), (60_000, true)] {
+fn a_full_table_waits_for_witnesses_that_restart_but_not_for_ever_beside_a_quorum() {
+    for (first_away, away_ms, is_gap) in
+        [(3, 15_000, false), (3, 120_000, false), (5, 15_000, false), (5, 60_000, true)]
+    {
         let mut net = Net::new(8, roster(members(8, 1), TURNS));
         net.start_all();
         chain(&mut net, (1..200).step_by(2), 50, &[]);
@@ -307,9 +310,13 @@ fn a_full_table_waits_for_witnesses_that_restart_but_not_for_ever() {
         chain(&mut net, (201..400).step_by(2), 50, &[]);
         net.run(5000);
         (3..7).for_each(|node| net.stop(node));
+        for node in 3..first_away {
+            net.nodes[node].disk.skips = Bytes::new();
+            net.start(node);
+        }
         net.start(7);
         net.run(away_ms);
-        (3..7).for_each(|node| net.start(node));
+        (first_away..7).for_each(|node| net.start(node));
         assert!(net.run_until(15_000, |net| net.nodes[7].disk.floor > 100));
         assert_eq!(!net.nodes[7].disk.gaps.is_empty(), is_gap, "away for {away_ms} ms");
     }

@@ -333,8 +333,15 @@ fn a_node_that_returns_denies_only_the_proven_part_of_a_skip() {
 }
 
 #[test]
-fn a_node_that_prunes_while_it_cannot_ask_believes_only_the_exclusions_that_it_has_checked() {
+fn a_node_that_cannot_ask_believes_only_the_exclusions_that_it_has_checked() {
+    assert_eq!(skip_on_an_island(8), (0, vec![(10, 29)]));
+    assert_eq!(skip_on_an_island(256), (6, vec![]));
+}
+
+/// Gives how many of the others, who keep so many blocks, deliver the skip's block after the heal, and node 7's gaps.
+fn skip_on_an_island(retain_blocks: usize) -> (usize, Vec<(u64, u64)>) {
     let mut net = Net::new(8, roster(members(8, 1), TURNS));
+    (1..7).for_each(|node| net.nodes[node].config.retain_blocks = retain_blocks);
     // With copies, a producer signs no more than a window while it is cut off.
     net.nodes[0].config.publish_copies = 0;
     net.start_all();
@@ -345,7 +352,13 @@ fn a_node_that_prunes_while_it_cannot_ask_believes_only_the_exclusions_that_it_h
     net.run(6000);
     chain(&mut net, 31..=200, 50, &[]);
     net.run(10_000);
-    assert_eq!(net.nodes[7].disk.gaps, [(10, 29)]);
+    assert_eq!((net.nodes[7].disk.floor, net.nodes[7].disk.gaps.len()), (9, 0));
+    (net.nodes[0].side, net.nodes[7].side) = (0, 0);
+    assert!(net.run_until(70_000, |net| net.nodes[7].disk.floor > 30));
+    (
+        (1..7).filter(|&node| net.undelivered(node, [30]) == 0).count(),
+        net.nodes[7].disk.gaps.clone(),
+    )
 }
 
 #[test]

@@ -265,19 +265,28 @@ impl<B: LabBackend> Script<'_, B> {
             self.hide();
         }
         let (stamp, hops, max_age) = (0, self.byte(), self.age());
-        Frame::Canvass(Canvass { stamp, hops, max_age, heights: self.heights() })
+        Frame::Canvass(Canvass {
+            stamp,
+            hops,
+            max_age,
+            heights: self.heights(),
+            is_for_denial: hops >= 128,
+        })
     }
 
     /// Has the stamp of the last canvass that was overheard, since a made-up one is ignored.
     fn tallies(&mut self) -> Frame<'static> {
         let mut heard = self.world.overheard.iter().flatten().rev();
         let stamp = heard.find_map(|(from, frame)| match Frame::parse(frame) {
-            Ok(Frame::Canvass(canvass)) if *from == self.node => Some(canvass.stamp),
+            Ok(Frame::Canvass(canvass)) if *from == self.node => {
+                Some((canvass.stamp, canvass.is_for_denial))
+            }
             _ => None,
         });
         let (post, is_settled) = (self.world.nodes[self.node].mesh.post(), self.byte() & 1 == 0);
         let tallies = self.heights().into_iter().map(|height| self.tally(height)).collect();
-        Frame::Tallies(Tallies { stamp: stamp.unwrap_or(0), post, is_settled, tallies })
+        let (stamp, is_for_denial) = stamp.unwrap_or_default();
+        Frame::Tallies(Tallies { stamp, post, is_settled, is_for_denial, tallies })
     }
 
     fn tally(&mut self, height: Height) -> Tally {

@@ -12,17 +12,22 @@ use rhizome_multicast::slot::Sender;
 use rhizome_overlay::Standing;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockName, Height};
-use rhizome_wire::wire::{Canvass, Frame, Query};
+use rhizome_wire::wire::{Canvass, Frame, Query, Tallies};
 
 use super::Mesh;
 use crate::answers;
-use crate::polls::Holdings;
+use crate::canvass::Own;
+use crate::epochs::Epochs;
+use crate::polls::{Holdings, OWN_TURN};
 use crate::search::Forged;
+use crate::table::Table;
 
 impl<B: Backend> Mesh<B> {
     /// Starts to look for one particular block: in the host's store, at the neighbours and then
-    /// anywhere in the mesh. Within 5 s [`poll_fetched`](Mesh::poll_fetched) gives one answer for all the
-    /// calls that were made meanwhile. Many searches take turns, and one that is begun again within a
+    /// anywhere in the mesh. Within 5 s [`poll_fetched`](Mesh::poll_fetched) answers the call. Calls for one
+    /// block share a search, but none gets the denial of an earlier one.
+    ///
+    /// Many searches take turns, and one that is begun again within a
     /// second keeps its place in line and what has come. This undoes a cancel, except of this node's own stored block.
     pub fn fetch(&mut self, now: Time, name: BlockName) {
         self.table.record_request(name);
@@ -152,9 +157,17 @@ impl<B: Backend> Mesh<B> {
     }
 
     fn send_canvasses(&mut self, now: Time) {
-        for (member, canvass) in self.inquiries.canvasses.poll_round(now, &self.polls) {
-            self.multicast.ask(now, member, &Frame::Canvass(canvass));
+        for canvasses in [&mut self.inquiries.canvasses, &mut self.denials] {
+            for (member, canvass) in canvasses.poll_round(now, &self.polls) {
+                self.multicast.ask(now, member, &Frame::Canvass(canvass));
+            }
         }
+    }
+
+    pub(super) fn handle_tallies(&mut self, now: Time, from: PeerId, tallies: Tallies) {
+        let canvasses =
+            if tallies.is_for_denial { &mut self.denials } else { &mut self.inquiries.canvasses };
+        canvasses.handle_tallies(now, from, tallies, &self.polls);
     }
 
     pub(super) fn handle_canvass(
@@ -163,16 +176,19 @@ impl<B: Backend> Mesh<B> {
         from: (PeerId, ReplyPath),
         canvass: &Canvass,
     ) {
+        let canvasses =
+            if canvass.is_for_denial { &mut self.denials } else { &mut self.inquiries.canvasses };
         // A public member asks the witnesses itself.
-        if self.multicast.config.roster.standing(from.0) != Standing::Public
-            && self.multicast.around.neighbours.slot_of(from.0).is_some()
-        {
-            self.inquiries.canvasses.take_up(now, from.0, canvass);
+        let is_taken_up = self.multicast.config.roster.standing(from.0) != Standing::Public
+            && self.multicast.around.neighbours.slot_of(from.0).is_some();
+        if is_taken_up {
+            canvasses.take_up(now, from.0, canvass);
+        }
+        let own = (self.epochs.post(), own_word(&self.epochs, &self.table, canvass.is_for_denial));
+        let tallies = canvasses.answer(now, canvass, own, &self.polls);
+        if is_taken_up {
             self.send_canvasses(now);
         }
-        let inherited = self.epochs.inherited().listed(&self.table);
-        let own = (self.epochs.post(), answers::held_at(&inherited, &self.table));
-        let tallies = self.inquiries.canvasses.answer(now, canvass, own, &self.polls);
         if !tallies.tallies.is_empty() {
             self.multicast.answer(now, from, &Frame::Tallies(tallies));
         }
@@ -182,11 +198,16 @@ impl<B: Backend> Mesh<B> {
         if self.searches.has_own() && self.readiness(now).is_err() {
             self.searches.record_doubt();
         }
-        let searches = &mut self.searches;
+        let Mesh { searches, denials, polls, epochs, table, .. } = self;
+        let asked = Vec::from_iter(searches.to_deny());
+        denials.handle_upkeep(now, |height| asked.iter().any(|asked| asked.0 == height), polls);
+        asked.into_iter().for_each(|(height, since)| denials.want(now, height, (since, OWN_TURN)));
+        let denied_at = |name: BlockName| {
+            denials.denied_at(now, name, own_word(epochs, table, true)(name.height), polls)
+        };
         let Multicast { config, transfers, around, out, .. } = &mut self.multicast;
-        for name in
-            searches.handle_upkeep(now, config, transfers, &around.neighbours, &mut out.uplink)
-        {
+        let (neighbours, uplink) = (&around.neighbours, &mut out.uplink);
+        for name in searches.handle_upkeep(now, config, transfers, neighbours, uplink, denied_at) {
             self.search(now, name);
         }
     }
@@ -210,5 +231,22 @@ impl<B: Backend> Mesh<B> {
     /// Whether the host has a rival of this block, and has neither published this one nor asked for it.
     pub(super) fn would_be_second(&self, header: &SignedHeader) -> bool {
         self.table.follows_rival(header) && !self.searches.is_for_host(header.name())
+    }
+}
+
+/// What this node says of a height in a canvass. For a denial it also names a block that it has delivered and cannot
+/// supply, and has no say where it has closed the height.
+fn own_word(epochs: &Epochs, table: &Table, is_for_denial: bool) -> impl Fn(Height) -> Own {
+    let inherited = epochs.inherited().listed(table);
+    move |height| {
+        let delivered = table.listed(height).filter(|entry| is_for_denial && entry.is_delivered);
+        let held = answers::held_at(&inherited, table)(height);
+        match held.or(delivered.map(|entry| entry.header.hash())) {
+            _ if is_for_denial && height > table.floor() && epochs.closed().contains(height) => {
+                Own::CannotTell
+            }
+            Some(hash) => Own::Holds(hash),
+            None => Own::Nothing,
+        }
     }
 }

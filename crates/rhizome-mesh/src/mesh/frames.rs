@@ -111,9 +111,7 @@ impl<B: Backend> Mesh<B> {
                 self.epochs.handle_page(now, key, (epoch, page), bytes)
             }
             Frame::Canvass(canvass) => self.handle_canvass(now, from, &canvass),
-            Frame::Tallies(tallies) => {
-                self.inquiries.canvasses.handle_tallies(now, peer, tallies, &self.polls)
-            }
+            Frame::Tallies(tallies) => self.handle_tallies(now, peer, tallies),
             Frame::NamesRequest(request) => {
                 let epoch = (self.epochs.post(), self.epochs.closed());
                 let inherited = self.epochs.inherited().listed(&self.table);

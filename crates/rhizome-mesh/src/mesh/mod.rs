@@ -30,6 +30,7 @@ use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::Height;
 
 use crate::bulletins::Bulletins;
+use crate::canvass::Canvasses;
 use crate::comparisons::Comparisons;
 use crate::epochs::Epochs;
 use crate::fetcher::Fetcher;
@@ -64,6 +65,8 @@ pub struct Mesh<B: Backend> {
     loads: Loads,
     producer: Producer<B>,
     searches: Searches,
+    /// What the witnesses say of blocks that searches do not find.
+    denials: Canvasses,
 }
 
 impl<B: Backend> Mesh<B> {
@@ -92,6 +95,7 @@ impl<B: Backend> Mesh<B> {
             loads: Loads::default(),
             producer: Producer::new(config.identity.clone(), &seed, &recovered.segments),
             searches: Searches::default(),
+            denials: Canvasses::for_denials(),
             multicast,
         };
         mesh.apply_roster(now);

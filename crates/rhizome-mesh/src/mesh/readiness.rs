@@ -129,6 +129,12 @@ impl<B: Backend> Mesh<B> {
     }
 
     pub(super) fn review_skips(&mut self, now: Time) {
+        let lacked_quorum = self.table.lacks_quorum();
+        let needs_quorum = self.table.has_overdue_skip() && self.table.roster().has_epochs();
+        self.table.set_lacks_quorum(now, needs_quorum && !self.polls.seek_quorum(now));
+        if lacked_quorum && !self.table.is_full() {
+            self.reconsider_headers(now);
+        }
         let Mesh { skip_survey, polls, epochs, table, .. } = self;
         for (member, request) in skip_survey.handle_upkeep(now, polls, epochs.closed(), table) {
             self.multicast.ask(now, member, &Frame::NamesRequest(request));

@@ -110,11 +110,11 @@ impl Lot {
 
     /// The members to poll now, each with the room that its answer needs.
     pub fn poll_round(&mut self, now: Time, asker: &Asker) -> Vec<(PeerId, usize)> {
-        let mut due = self.members.poll_round(now, asker, false);
+        let mut due = self.members.poll_round(now, asker);
         if self.voted_at() >= Some(self.lookouts.wanted) {
             self.polled_at = None;
         } else if self.polled_at.is_none_or(|at| now - at >= FIRST_PAUSE) {
-            let lookouts = self.lookouts.poll_rest(now, asker, false);
+            let lookouts = self.lookouts.poll_rest(now, asker);
             if !lookouts.is_empty() {
                 self.polled_at.get_or_insert(now);
             }

@@ -4,6 +4,7 @@
 //! of a quorum of the witnesses. So a node asks a [`panel`] of them which blocks they hold, as a [`read`] of a quorum
 //! register does (Attiya, Bar-Noy and Dolev, 1995). Once over half of the weight list nothing that it lacks, it is up
 //! to date *as of the time when it asked*. That time is by its own clock, so no two clocks need agree.
+//! To *deny* that a height has a block takes a quorum of the weight.
 //!
 //! Invariants:
 //! - An answer counts only for the poll whose stamp it bears, so no replay or delay makes it look newer.
@@ -178,16 +179,48 @@ impl Polls {
 
     /// Whether these members, each with its post, are enough for a read. This node may count `with_me`.
     pub fn is_most(&self, who: impl Iterator<Item = (PeerId, Post)>, with_me: bool) -> bool {
+        self.is_enough(&self.voters(who), !with_me)
+    }
+
+    /// Whether they are enough for a denial.
+    pub fn is_quorum(&self, who: impl Iterator<Item = (PeerId, Post)>, with_me: bool) -> bool {
+        self.can_deny(&self.voters(who), !with_me)
+    }
+
+    /// Whether one of them must be sound.
+    pub fn is_third(&self, who: impl Iterator<Item = (PeerId, Post)>) -> bool {
+        self.witnesses.panel.set.is_third(self.voters(who))
+    }
+
+    fn voters(&self, who: impl Iterator<Item = (PeerId, Post)>) -> impl Fn(&PublicKey) -> bool {
         let panel = &self.witnesses.panel;
         let voters =
             who.filter(|(_, post)| panel.admits(post)).filter_map(|(id, _)| panel.key_of(id));
         let voters = Vec::from_iter(voters);
-        self.is_enough(&|key| voters.contains(key), !with_me)
+        move |key| voters.contains(key)
     }
 
     fn is_enough(&self, votes: Votes<'_>, abstains: bool) -> bool {
         self.witnesses.is_enough(&self.asker, votes)
             && self.witnesses.panel.is_enough(votes, abstains)
+    }
+
+    fn can_deny(&self, votes: Votes<'_>, abstains: bool) -> bool {
+        self.is_enough(votes, abstains) && self.witnesses.panel.is_quorum(votes, abstains)
+    }
+
+    /// Keeps polling for a quorum, and returns whether one is in reach of this node or of its pins. Witnesses count
+    /// before they are in office, since they may wait for this node.
+    pub fn seek_quorum(&mut self, now: Time) -> bool {
+        if !self.is_denying(now) {
+            self.begin_denial(now);
+        }
+        let (read, since) = (&self.witnesses, now - 2 * POLL_EVERY);
+        if self.is_second_hand() {
+            self.can_deny(&read.latest(since, |_| true), false)
+        } else {
+            read.panel.could_be_quorum(&|member| read.has_heard(member, since))
+        }
     }
 
     /// The members that this node has cut off.
@@ -258,7 +291,7 @@ impl Polls {
             .is_some()
     }
 
-    /// Whether most witnesses have shown, in answer to polls that were sent after `since`, that they have had no block
+    /// Whether a quorum have shown, in answer to polls that were sent after `since`, that they have had no block
     /// at this height. Their answers do not say which block they have, so one that this node has no use for counts too.
     /// This node has no say if it `has_closed` the height.
     pub fn is_absent(
@@ -272,14 +305,13 @@ impl Polls {
         let is_blind = |answer: &Answer| height <= answer.floor && !is_excluded;
         let lists = |answer: &Answer| answer.listed().any(|span| span.contains(&height));
         let denies = self.witnesses.latest(since, |answer| !is_blind(answer) && !lists(answer));
-        if self.is_enough(&denies, has_closed) {
+        if self.can_deny(&denies, has_closed) {
             return Ok(());
         }
         let holds = |answer: &Answer| answer.held.iter().any(|span| span.contains(&height));
         let decides = |test: &dyn Fn(&Answer) -> bool| {
             let passes = self.witnesses.latest(since, test);
-            self.is_enough(&|_| true, has_closed)
-                && !self.is_enough(&|key| !passes(key), has_closed)
+            self.can_deny(&|_| true, has_closed) && !self.can_deny(&|key| !passes(key), has_closed)
         };
         let is_refused = || self.is_second_hand() && own.refused_at(height).is_some();
         if decides(&is_blind) {
@@ -291,7 +323,7 @@ impl Polls {
         {
             Err(NotReady::Disowned)
         } else {
-            Err(self.witnesses.out_of_touch(&self.asker, &denies))
+            Err(self.witnesses.out_of_touch(&self.asker.with_denial(true), &denies))
         }
     }
 
@@ -359,7 +391,7 @@ impl Polls {
         } else {
             Default::default()
         };
-        let mut due = self.witnesses.poll_round(now, &self.asker, is_for_denial);
+        let mut due = self.witnesses.poll_round(now, &self.asker.with_denial(is_for_denial));
         if let Some(lot) = self.lot.as_mut().filter(|_| self.asker.is_settled) {
             due.extend(lot.poll_round(now, &self.asker));
         }
@@ -413,26 +445,37 @@ impl Polls {
             );
         }
         let listing = Listing::of(table, inherited);
-        let (oldest, mut age) = (listing.oldest, Duration::ZERO);
+        let oldest = listing.oldest;
         let mut answer = Answer::own(now, listing, table.floor(), closed);
-        if hops > 0 {
-            let reads =
-                self.reads(now, Time::ZERO).take(if is_for_denial { 1 } else { usize::MAX });
-            let timed = reads
-                .enumerate()
-                .filter_map(|(rank, read)| Some((read.as_of(now, &self.asker)?, rank, read)));
-            age = STALE_AFTER;
-            if let Some((as_of, rank, read)) = timed.min_by_key(|&(as_of, ..)| now - as_of)
-                && now - as_of < STALE_AFTER
-            {
-                (age, answer.is_firm) = (now - as_of, rank == 0);
-                read.add_word(&mut answer, as_of, &self.asker);
-            }
-        }
+        let age =
+            if hops > 0 { self.add_word(now, &mut answer, is_for_denial) } else { Duration::ZERO };
         let needs = answer.fit(room, oldest) as u16;
         let (Answer { is_firm, is_cut, floor, held, used, .. }, is_settled) =
             (answer, self.asker.is_settled);
         PollAnswer { stamp, post, is_settled, is_firm, is_cut, age, floor, needs, held, used }
+    }
+
+    /// Makes an answer speak for those whom this node goes by, and returns its age. Without a quorum's recent word the
+    /// answer is not firm, but still keeps the asker ready.
+    fn add_word(&self, now: Time, answer: &mut Answer, is_for_denial: bool) -> Duration {
+        let denier = self.asker.with_denial(true);
+        if is_for_denial
+            && let Some(as_of) = self.witnesses.as_of(now, &denier)
+            && now - as_of < POLL_EVERY
+        {
+            self.witnesses.add_word(answer, as_of, &denier);
+            return now - as_of;
+        }
+        answer.is_firm = false;
+        let reads = self.reads(now, Time::ZERO).take(if is_for_denial { 1 } else { usize::MAX });
+        let timed = reads.filter_map(|read| Some((read.as_of(now, &self.asker)?, read)));
+        let recent = timed.filter(|&(as_of, _)| now - as_of < STALE_AFTER);
+        let Some((as_of, read)) = recent.min_by_key(|&(as_of, _)| now - as_of) else {
+            return STALE_AFTER;
+        };
+        read.add_word(answer, as_of, &self.asker);
+        // The asker keeps the answer that seems newest, which must be the firm one of the same round.
+        now - as_of + if is_for_denial { LEEWAY } else { Duration::ZERO }
     }
 
     /// Makes this node poll for a pinned peer that needs word as of `since`, unless it is doing so.

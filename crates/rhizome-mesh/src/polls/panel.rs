@@ -32,7 +32,7 @@ impl<'a> Office<'a> {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Kind {
-    /// Over half of the weight must agree, and be in office in this epoch.
+    /// Over half of the weight must agree, or a quorum for a denial, and be in office in this epoch.
     Epoch(Digest),
     /// Over half of the weight must agree. The node follows no epochs, and its roster or its pins give the members.
     Filed,
@@ -159,14 +159,27 @@ impl Panel {
     pub fn is_enough(&self, votes: Votes<'_>, abstains: bool) -> bool {
         let set = &self.set;
         match self.kind {
-            Kind::Epoch(_) | Kind::Filed => {
-                set.is_most(
-                    |key| if *key == self.me { self.has_vote && !abstains } else { votes(key) },
-                )
-            }
+            Kind::Epoch(_) | Kind::Filed => set.is_most(self.with_me(votes, abstains)),
             Kind::Lot => set.is_most_of_lot(votes),
             Kind::Pins { are_peers } => set.weight(votes) > 0 && (are_peers || set.is_half(votes)),
         }
+    }
+
+    /// Whether they are a quorum too, if the panel is an epoch's. Two quorums share over a third of the weight, and so
+    /// a sound witness. A majority and a quorum share only a sixth.
+    pub fn is_quorum(&self, votes: Votes<'_>, abstains: bool) -> bool {
+        !matches!(self.kind, Kind::Epoch(_)) || self.set.is_quorum(self.with_me(votes, abstains))
+    }
+
+    /// Whether they and this node could be such a quorum, once all are in office.
+    pub fn could_be_quorum(&self, members: Votes<'_>) -> bool {
+        !matches!(self.kind, Kind::Epoch(_))
+            || self.set.is_empty()
+            || self.set.is_quorum(|key| *key == self.me || members(key))
+    }
+
+    fn with_me(&self, votes: Votes<'_>, abstains: bool) -> impl Fn(&PublicKey) -> bool {
+        move |key| if *key == self.me { self.has_vote && !abstains } else { votes(key) }
     }
 
     /// Whether they are enough for a node that has just started, and so cannot rely on its own disk. Members that it

@@ -35,6 +35,18 @@ pub(super) struct Asker {
     /// This node has caught up since its start.
     pub is_settled: bool,
     pub cut_off: Vec<PublicKey>,
+    /// The votes are to show that there is no block. That takes firm ones, and a quorum.
+    pub denies: bool,
+}
+
+impl Asker {
+    pub fn with_denial(&self, denies: bool) -> Asker {
+        Asker { denies, cut_off: self.cut_off.clone(), ..*self }
+    }
+
+    fn counts(&self, vote: &Answer, since: Time) -> bool {
+        vote.asked_at >= since && (vote.is_firm || !self.denies)
+    }
 }
 
 /// A member lists a height only for blocks that this node refuses.
@@ -96,30 +108,16 @@ impl Read {
     }
 
     /// The members to poll now, each with the room that its answer needs: all that have yet to vote, until enough agree.
-    pub fn poll_round(
-        &mut self,
-        now: Time,
-        asker: &Asker,
-        is_for_denial: bool,
-    ) -> Vec<(PeerId, usize)> {
-        let is_fit = |answer: &Answer| self.is_fit(answer, is_for_denial);
+    pub fn poll_round(&mut self, now: Time, asker: &Asker) -> Vec<(PeerId, usize)> {
+        let is_fit = |answer: &Answer| asker.counts(answer, self.wanted);
         if now < self.send_at || self.is_enough(asker, &self.those(|voter| &voter.agreed, is_fit)) {
             return Vec::new();
         }
-        self.poll_rest(now, asker, is_for_denial)
-    }
-
-    fn is_fit(&self, answer: &Answer, is_for_denial: bool) -> bool {
-        answer.asked_at >= self.wanted && (answer.is_firm || !is_for_denial)
+        self.poll_rest(now, asker)
     }
 
     /// Like [`Self::poll_round`], however many agree.
-    pub fn poll_rest(
-        &mut self,
-        now: Time,
-        asker: &Asker,
-        is_for_denial: bool,
-    ) -> Vec<(PeerId, usize)> {
+    pub fn poll_rest(&mut self, now: Time, asker: &Asker) -> Vec<(PeerId, usize)> {
         if now < self.send_at {
             return Vec::new();
         }
@@ -128,11 +126,11 @@ impl Read {
                 return (!asker.cut_off.contains(key)).then_some((*member, SPARE_ROOM));
             };
             let is_due = voter.latest.as_ref().is_none_or(|latest| {
-                !self.is_fit(latest, is_for_denial)
+                !asker.counts(latest, self.wanted)
                     || !latest.is_vote && now - latest.asked_at >= ASK_AGAIN_AFTER
             });
             let needs =
-                voter.needs.max(if is_for_denial && voter.was_cut { MAX_SPAN_BYTES } else { 0 });
+                voter.needs.max(if asker.denies && voter.was_cut { MAX_SPAN_BYTES } else { 0 });
             is_due.then_some((*member, (needs + SPARE_ROOM).min(2 * MAX_SPAN_BYTES)))
         });
         let due = Vec::from_iter(due);
@@ -201,7 +199,7 @@ impl Read {
         }
         let is_met = |must_be_settled: bool| {
             let counts =
-                |vote: &Answer| vote.asked_at >= since && (vote.is_settled || !must_be_settled);
+                |vote: &Answer| asker.counts(vote, since) && (vote.is_settled || !must_be_settled);
             self.is_enough(asker, &self.those(|voter| &voter.agreed, counts))
         };
         is_met(true).then_some(Word::Settled).or_else(|| is_met(false).then_some(Word::Tentative))
@@ -225,6 +223,12 @@ impl Read {
         self.is_enough(asker, &self.those(|voter| &voter.latest, |vote| vote.asked_at >= since))
     }
 
+    /// Whether a member has answered a poll that was sent since then, with a vote or without.
+    pub fn has_heard(&self, member: &PublicKey, since: Time) -> bool {
+        let latest = self.voters.get(member).and_then(|voter| voter.latest.as_ref());
+        latest.is_some_and(|answer| answer.asked_at >= since)
+    }
+
     /// When a member was last asked and gave its vote, unless it has abstained since.
     pub fn voted_at(&self, member: &PublicKey) -> Option<Time> {
         let latest = self.voters.get(member)?.latest.as_ref()?;
@@ -233,7 +237,9 @@ impl Read {
 
     /// Whether these voters are enough for this node.
     pub fn is_enough(&self, asker: &Asker, votes: Votes<'_>) -> bool {
-        if asker.is_settled {
+        if asker.denies && !self.panel.is_quorum(votes, false) {
+            false
+        } else if asker.is_settled {
             self.panel.is_enough(votes, false)
         } else {
             self.panel.is_enough_for_a_start(votes, &asker.cut_off)
@@ -308,8 +314,8 @@ impl Read {
     pub fn add_word(&self, answer: &mut Answer, as_of: Time, asker: &Asker) {
         let votes =
             self.voters.iter().filter_map(|(key, voter)| Some((*key, voter.agreed.as_ref()?)));
-        let votes = Vec::from_iter(votes.filter(|(_, vote)| vote.asked_at >= as_of));
-        let has_voted = self.those(|voter| &voter.agreed, |vote| vote.asked_at >= as_of);
+        let votes = Vec::from_iter(votes.filter(|(_, vote)| asker.counts(vote, as_of)));
+        let has_voted = self.those(|voter| &voter.agreed, |vote| asker.counts(vote, as_of));
         let undeniable = |list: fn(&Answer) -> Spans| {
             let lists = Vec::from_iter(votes.iter().map(|&(key, vote)| (key, list(vote))));
             spans::listed_by(&lists, |lists| {
@@ -328,7 +334,6 @@ impl Read {
         answer.used = listed.without(&held).highest_first().collect();
         answer.held = held.highest_first().collect();
         answer.is_cut = votes.iter().any(|(_, vote)| vote.is_cut);
-        answer.is_firm &= votes.iter().all(|(_, vote)| vote.is_firm);
     }
 
     /// The members that have a vote of one kind which passes a test.

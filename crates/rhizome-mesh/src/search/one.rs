@@ -165,9 +165,14 @@ impl Search {
         self.own.as_mut()
     }
 
-    /// Begins the host's wait, in place of any inquiry's.
+    /// Begins the host's wait, in place of any inquiry's, or adds a call to it.
     pub fn begin_own(&mut self, now: Time) {
-        if !self.is_for_host() {
+        if let Some(wait) = self.own.as_mut().filter(|wait| wait.is_for_host()) {
+            wait.add_call(now);
+            if !matches!(self.lookup, Lookup::Running(_)) {
+                self.lookup = Lookup::Due(None);
+            }
+        } else {
             let place = self.kept_place.take().unwrap_or(now);
             self.begin(Wait::new(now, place));
         }
@@ -182,6 +187,21 @@ impl Search {
 
     fn begin(&mut self, wait: Wait) {
         (self.own, self.flood, self.lookup) = (Some(wait), None, Lookup::Due(None));
+        self.forget_offers();
+    }
+
+    /// An offer outlasts its holder, so a wait that later calls prolong must get them anew.
+    pub fn renew_offers(&mut self, now: Time) {
+        if self.best().is_some()
+            && let Some(wait) = &mut self.own
+            && wait.renew(now)
+        {
+            wait.record_doubt();
+            self.forget_offers();
+        }
+    }
+
+    fn forget_offers(&mut self) {
         (self.offers, self.upstream, self.pulling_since, self.widened_at) = Default::default();
     }
 
@@ -232,6 +252,7 @@ impl Search {
     pub fn end_lookup(&mut self) {
         if matches!(self.lookup, Lookup::Running(_)) {
             self.lookup = Lookup::Done;
+            self.own.iter_mut().for_each(Wait::record_lookup);
         }
     }
 

@@ -65,7 +65,7 @@ impl Node {
         let Node { searches, table, multicast } = self;
         let Multicast { config, transfers, around, out, .. } = multicast;
         let names = searches
-            .handle_upkeep(at(ms), config, transfers, &around.neighbours, &mut out.uplink)
+            .handle_upkeep(at(ms), config, transfers, &around.neighbours, &mut out.uplink, |_| None)
             .into_iter();
         let pulls = names
             .flat_map(|name| searches.poll_pulls(at(ms), name, table, multicast))
@@ -164,16 +164,19 @@ fn a_node_pulls_from_a_neighbour_that_seeks_the_block_too_but_not_from_one_that_
 }
 
 #[test]
-fn the_host_is_answered_once_even_if_nobody_has_the_block() {
+fn each_call_is_answered_once_in_its_own_time_even_if_nobody_has_the_block() {
     let mut node = Node::new();
     [0, 1000]
         .into_iter()
         .for_each(|ms| node.searches.begin(at(ms), name(1), &node.multicast.transfers));
-    node.run(4950);
-    assert!(node.searches.poll_fetched().is_none());
-    node.run(5000);
-    assert!(node.searches.poll_fetched().is_some_and(|it| it.block.is_err()));
-    node.run(7000);
+    for ms in [0, 1000] {
+        node.run(ms + 4950);
+        assert!(node.searches.poll_fetched().is_none());
+        node.run(ms + 5000);
+        let fetched = node.searches.poll_fetched().unwrap();
+        assert!(fetched.block.is_err() && fetched.calls_until == at(ms));
+    }
+    node.run(8000);
     assert!(node.searches.poll_fetched().is_none() && !node.searches.contains(name(1)));
 }
 

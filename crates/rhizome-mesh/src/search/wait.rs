@@ -1,8 +1,11 @@
 //! This node's wait for one block: its place in line, and what the node may say if the block does not come.
 //!
-//! Invariant: silence counts as "not found" only if neighbours passed the query on a second time, and the node was
-//! listening. A flood is over in 300 ms, which a holder may miss although it is in reach.
+//! Invariants:
+//! - Silence counts as "not found" only if neighbours passed the query on a second time, and the node was
+//!   listening. A flood is over in 300 ms, which a holder may miss although it is in reach.
+//! - Calls share the floods, but each has its own time, and is judged only by what began after it.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rhizome_link::Time;
@@ -25,21 +28,40 @@ pub(super) struct Wait {
     /// The host has asked for the block. Otherwise an [inquiry](crate::inquiries) has.
     is_for_host: bool,
     since: Time,
+    /// The calls that have had no answer, oldest first.
+    calls: VecDeque<Call>,
     /// The earliest place goes first.
     place: Time,
     /// When the search first had its turn. Only in its turn does it ask and pull.
     first_turn_at: Option<Time>,
     has_turn: bool,
-    /// How many times the node has signed the query.
-    floods: u32,
-    /// The neighbours that have passed a query for the block on since the last of those times, as they do to its asker too.
+    /// The neighbours that have passed a query for the block on since the node last signed one, as they do to its asker too.
     echoed: SlotSet,
-    /// When half of the neighbours had, for a flood after the first.
-    echoed_at: Option<Time>,
     /// The query that the node has signed last, and when.
     flood: Option<(Flood, Time)>,
+}
+
+/// The calls for a block that were made at one time.
+#[derive(Default)]
+pub(super) struct Call {
+    pub at: Time,
+    /// How many times the node has signed the query since.
+    floods: u32,
+    /// When half of the neighbours had passed on one of those after the first.
+    echoed_at: Option<Time>,
+    /// The host's store has answered since.
+    is_looked_up: bool,
     /// The node may have missed an offer.
     is_in_doubt: bool,
+}
+
+impl Call {
+    /// Whether any holder in reach would have been heard by now.
+    pub fn is_conclusive(&self, now: Time) -> bool {
+        self.is_looked_up
+            && !self.is_in_doubt
+            && self.echoed_at.is_some_and(|at| now - at >= ANSWERED_WITHIN)
+    }
 }
 
 impl Wait {
@@ -47,14 +69,12 @@ impl Wait {
         Wait {
             is_for_host: true,
             since: now,
+            calls: VecDeque::from([Call { at: now, ..Call::default() }]),
             place,
             first_turn_at: None,
             has_turn: false,
-            floods: 0,
             echoed: SlotSet::default(),
-            echoed_at: None,
             flood: None,
-            is_in_doubt: false,
         }
     }
 
@@ -75,8 +95,33 @@ impl Wait {
         self.place
     }
 
-    pub fn is_over(&self, now: Time) -> bool {
-        now - self.since >= GIVE_UP_AFTER
+    pub fn add_call(&mut self, now: Time) {
+        if self.calls.back().is_none_or(|last| last.at < now) {
+            self.calls.push_back(Call { at: now, ..Call::default() });
+        }
+    }
+
+    /// Takes a call whose time is up.
+    pub fn poll_overdue(&mut self, now: Time) -> Option<Call> {
+        self.calls.pop_front_if(|call| now - call.at >= GIVE_UP_AFTER)
+    }
+
+    pub fn has_calls(&self) -> bool {
+        !self.calls.is_empty()
+    }
+
+    /// Begins the wait anew for the calls that it has, if it has lasted as long as one does. Returns whether it did.
+    pub fn renew(&mut self, now: Time) -> bool {
+        let is_due = now - self.since >= GIVE_UP_AFTER;
+        if is_due {
+            self.since = now;
+        }
+        is_due
+    }
+
+    /// The time of the latest call that is on its way to "not found".
+    pub fn needs_denial(&self) -> Option<Time> {
+        self.calls.iter().rfind(|call| call.floods > 1 && !call.is_in_doubt).map(|call| call.at)
     }
 
     pub fn has_turn(&self) -> bool {
@@ -98,12 +143,14 @@ impl Wait {
     }
 
     /// What a query is flooded with now. Neighbours charge a flood again each time that they have
-    /// forgotten it, so the node pays as often: `sign` is told how many went before, and may refuse.
+    /// forgotten it, so the node pays as often: `sign` is told how many the latest call has had, and may refuse.
     pub fn flood(&mut self, now: Time, sign: impl FnOnce(u32) -> Option<Flood>) -> Option<Flood> {
         if self.is_flooding(now) && self.flood.is_none_or(|(_, at)| now - at >= KEPT_FOR) {
-            self.flood = sign(self.floods).map(|flood| (flood, now));
+            let earlier = self.calls.back().map_or(0, |call| call.floods);
+            self.flood = sign(earlier).map(|flood| (flood, now));
             if self.flood.is_some() {
-                (self.floods, self.echoed) = (self.floods + 1, SlotSet::default());
+                self.calls.iter_mut().for_each(|call| call.floods += 1);
+                self.echoed = SlotSet::default();
             }
         }
         self.flood.map(|(flood, _)| flood)
@@ -117,16 +164,18 @@ impl Wait {
     /// budget that pays for it is used up, which followers share.
     pub fn count_echoes(&mut self, now: Time, sources: SlotSet) {
         let echoed = sources.iter().filter(|&slot| self.echoed.contains(slot)).count();
-        let is_echoed = self.floods > 1 && echoed * 2 >= sources.len();
-        self.echoed_at = self.echoed_at.or(is_echoed.then_some(now));
+        if echoed * 2 >= sources.len() {
+            for call in self.calls.iter_mut().filter(|call| call.floods > 1) {
+                call.echoed_at.get_or_insert(now);
+            }
+        }
+    }
+
+    pub fn record_lookup(&mut self) {
+        self.calls.iter_mut().for_each(|call| call.is_looked_up = true);
     }
 
     pub fn record_doubt(&mut self) {
-        self.is_in_doubt = true;
-    }
-
-    /// Whether any holder in reach would have been heard by now.
-    pub fn is_conclusive(&self, now: Time) -> bool {
-        !self.is_in_doubt && self.echoed_at.is_some_and(|at| now - at >= ANSWERED_WITHIN)
+        self.calls.iter_mut().for_each(|call| call.is_in_doubt = true);
     }
 }

@@ -1,7 +1,7 @@
 //! Copying the proofs of skips whose headers this node has never had, as after an empty disk or a long absence.
 //!
 //! Without it each such fault would cost those skips one vote for good, until no majority could vouch for them. The
-//! rule is that of any proof: over half of the witnesses have the proof, or have had nothing at the height and have
+//! [`rule`] is that of any proof: enough of the witnesses have the proof, or have had nothing at the height and have
 //! promised no receipt there. This node has no vote in favour.
 
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use rhizome_wire::names::Height;
 use rhizome_wire::spans::{self, Span, Spans};
 use rhizome_wire::wire::{Names, NamesRequest};
 
-use super::{LEAST_PAUSE, LONGEST_RETRY};
+use super::{LEAST_PAUSE, LONGEST_RETRY, rule};
 use crate::polls::Polls;
 use crate::survey::{Sheet, Survey};
 use crate::table::{Proof, Table};
@@ -112,14 +112,22 @@ impl Attempt {
             return;
         }
         (self.counted, self.ends_at) = (sheets.len(), self.ends_at.min(now + LINGER));
-        let by_most = |list: fn(&Sheet, &Span) -> Spans, with_me| {
-            let lists = sheets.iter().map(|(&member, sheet)| (member, list(sheet, &self.heights)));
-            Spans::from_iter(spans::exactly_listed_by(&Vec::from_iter(lists), |lists_it| {
-                polls.is_most(posts.clone().filter(|(member, _)| lists_it(member)), with_me)
-            }))
+        let of_all = |list: &dyn Fn(&Sheet) -> Spans, has_proof| {
+            Vec::from_iter(sheets.iter().map(|(&member, sheet)| ((member, has_proof), list(sheet))))
         };
-        let proven = by_most(vouched, false);
-        self.undecided = self.undecided.without(&proven).without(&by_most(refused, true));
+        let mut lists = of_all(&|sheet| vouched(sheet, &self.heights), false);
+        lists.extend(of_all(&|sheet| sheet.proven.clone(), true));
+        let proven = Spans::from_iter(spans::exactly_listed_by(&lists, |lists_it| {
+            let those = |has_proof| {
+                posts.clone().filter(move |&(member, _)| lists_it(&(member, has_proof)))
+            };
+            rule::is_proof((those(false), false), those(true), polls)
+        }));
+        let lists = of_all(&|sheet| refused(sheet, &self.heights), false);
+        let refused = Spans::from_iter(spans::exactly_listed_by(&lists, |lists_it| {
+            polls.is_most(posts.clone().filter(|&(member, _)| lists_it(&(member, false))), true)
+        }));
+        self.undecided = self.undecided.without(&proven).without(&refused);
         let proof = |skip: Span| {
             (skip.end().plus(1), Proof { previous: skip.start().below(), is_final: false })
         };

@@ -1,14 +1,17 @@
 //! Proving that the heights which a sole producer's headers skip will never have a confirmed block.
 //!
-//! A height is proven once over half of the witnesses have named the very block above it, have promised no receipt
+//! A height is proven once a quorum of the witnesses have named the very block above it, have promised no receipt
 //! there, and have had nothing there or between. A witness that has pruned the height counts only while it remembers
 //! that it did so with a proof. So a node does not wait until it needs a proof: it [surveys](crate::survey) its new
 //! skips in batches, and its disk keeps the proofs. A chain without skips causes no such survey. A node also
 //! [copies](copy) the proofs that it has missed.
 //!
+//! Each skip needs [that quorum](rule) only once. After that, witnesses pass the proof on.
+//!
 //! A node that goes by its pins asks those what they have proven, since a pin may be cut off with the producer.
 
 mod copy;
+mod rule;
 
 use std::time::Duration;
 
@@ -16,7 +19,7 @@ use rhizome_link::{PeerId, Time};
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::Height;
 use rhizome_wire::spans::Spans;
-use rhizome_wire::wire::{Names, NamesRequest};
+use rhizome_wire::wire::{Names, NamesRequest, Post};
 
 use self::copy::ProofCopy;
 use crate::polls::Polls;
@@ -32,7 +35,7 @@ const PAUSE_PER_MEMBER: Duration = Duration::from_millis(10);
 const LEAST_PAUSE: Duration = Duration::from_secs(2);
 /// While no block comes, a skip that a survey has left open waits twice as long each time, up to this.
 const LONGEST_RETRY: Duration = Duration::from_secs(30);
-/// How long a survey goes on after over half have answered, unless those took longer. Some may lack a block, or lie.
+/// How long a survey goes on after a quorum have answered, unless those took longer. Some may lack a block, or lie.
 const LINGER: Duration = Duration::from_millis(500);
 /// A survey that has had too few answers for this long makes way for one of the newer skips too.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -42,7 +45,7 @@ struct Running {
     /// The heights of the blocks whose skips are asked about.
     blocks: Vec<Height>,
     begun_at: Time,
-    /// When over half had answered.
+    /// When a quorum had answered.
     answered_at: Option<Time>,
     has_news: bool,
 }
@@ -142,8 +145,10 @@ impl SkipSurvey {
         let is_new_due = new.first().is_some_and(|&oldest| {
             is_time || Some(oldest) <= batch_begins || Some(oldest) == table.awaited_skip()
         });
-        let is_retry_due =
-            Some(self.begun.1) < batch_begins || is_time && now - self.begun.0 >= self.retry_after;
+        let is_urgent = table.has_overdue_skip() && !table.lacks_quorum();
+        let is_retry_due = Some(self.begun.1) < batch_begins
+            || is_urgent && now - self.begun.0 >= LEAST_PAUSE
+            || is_time && now - self.begun.0 >= self.retry_after;
         is_new_due || !asked.is_empty() && is_retry_due
     }
 }
@@ -159,19 +164,18 @@ impl Running {
     fn review(&mut self, now: Time, polls: &Polls, closed: &Spans, table: &mut Table) {
         let sheets = Vec::from_iter(self.survey.sheets());
         let answered = sheets.iter().map(|&(member, sheet)| (member, sheet.post));
-        if !polls.is_most(answered, true) {
+        if !polls.is_most(answered.clone(), true) {
             return;
         }
-        self.answered_at.get_or_insert(now);
+        if polls.is_quorum(answered, true) {
+            self.answered_at.get_or_insert(now);
+        }
         let proofs = self.open(table).map(|header| {
-            let said = Vec::from_iter(sheets.iter().map(|(_, sheet)| Said::by(sheet, header)));
-            let own = Said::by_me(table, closed, header);
-            let proof = conclude(header, &said, own, |is_for| {
-                let who = sheets.iter().zip(&said).filter(|(_, said)| is_for(said));
-                let who = who.map(|(&(member, sheet), _)| (member, sheet.post));
-                polls.is_most(who, is_for(&own))
-            });
-            (header.height(), proof)
+            let said =
+                |&(member, sheet): &(_, &Sheet)| ((member, sheet.post), Said::by(sheet, header));
+            let (said, own) =
+                (Vec::from_iter(sheets.iter().map(said)), Said::by_me(table, closed, header));
+            (header.height(), conclude(header, &said, own, polls))
         });
         table.record_proofs(Vec::from_iter(proofs));
     }
@@ -220,6 +224,8 @@ struct Said {
     previous: Height,
     /// The lowest `previous` that the witness could say later.
     least: Height,
+    /// The witness has a proof for the heights between this one and the block's.
+    proven: Height,
 }
 
 impl Said {
@@ -233,7 +239,7 @@ impl Said {
         let proven = sheet.proven.highest_first().find(|span| span.contains(&below));
         let proven =
             proven.map_or(below, |span| span.start().below().max(header.fields().previous));
-        Said { previous: promise.previous.min(proven), least: promise.least.min(proven) }
+        Said { previous: promise.previous.min(proven), least: promise.least.min(proven), proven }
     }
 
     fn by_me(table: &Table, closed: &Spans, header: &SignedHeader) -> Said {
@@ -247,21 +253,29 @@ impl Said {
     fn new(header: &SignedHeader, used: Height, promised: Option<Height>) -> Said {
         let below = header.height().below();
         let least = header.fields().previous.max(used).min(below);
-        Said { previous: promised.unwrap_or(below).clamp(least, below), least }
+        Said { previous: promised.unwrap_or(below).clamp(least, below), least, proven: below }
     }
 }
 
-/// Finds the longest part of a skip for which most witnesses vouch.
+/// Finds the longest part of a skip for which enough witnesses vouch.
 fn conclude(
     header: &SignedHeader,
-    said: &[Said],
+    said: &[((PeerId, Post), Said)],
     own: Said,
-    do_most: impl Fn(&dyn Fn(&Said) -> bool) -> bool,
+    polls: &Polls,
 ) -> Proof {
-    let mut lows = Vec::from_iter(said.iter().chain([&own]).map(|said| said.previous));
+    let those = |test: &dyn Fn(&Said) -> bool| {
+        Vec::from_iter(said.iter().filter(|(_, said)| test(said)).map(|&(who, _)| who)).into_iter()
+    };
+    let mut lows =
+        Vec::from_iter(said.iter().map(|(_, said)| said).chain([&own]).map(|said| said.previous));
     lows.sort_unstable();
     lows.dedup();
-    let proven = lows.into_iter().find(|&low| do_most(&|said| said.previous <= low));
+    let proven = lows.into_iter().find(|&low| {
+        let vouchers = (those(&|said| said.previous <= low), own.previous <= low);
+        rule::is_proof(vouchers, those(&|said| said.proven <= low), polls)
+    });
     let previous = proven.unwrap_or(header.height().below());
-    Proof { previous, is_final: do_most(&|said| said.least >= previous) }
+    let is_final = polls.is_most(those(&|said| said.least >= previous), own.least >= previous);
+    Proof { previous, is_final }
 }

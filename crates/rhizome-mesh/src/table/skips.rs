@@ -2,13 +2,14 @@
 //!
 //! A header alone does not show that its skip has no block. The producer may lose its disk and sign there after
 //! all, or a standby may. So a witness gives no receipt under the skip of a block that it has delivered, and a
-//! skip is *proven* once over half of the witnesses [have said so](crate::skip_survey). No quorum can then confirm
+//! skip is *proven* once a quorum of the witnesses [have said so](crate::skip_survey). No other can then confirm
 //! a block there. Only a proven skip is no gap.
 //!
 //! Invariants:
 //! - What a node promises for a block is fixed before the host gets the block. No later roster lessens it.
 //! - The promise is the whole skip, unless a *waiver* says less. So a disk that loses [`Skips::encode`]'s bytes
 //!   refuses more receipts and reports more gaps, never fewer.
+//! - No wait for a proof runs out while a quorum is missing. The table [stops growing](super::Table::is_full) instead.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -24,6 +25,10 @@ use rhizome_wire::spans::{self, Span, Spans};
 const WAIT: Duration = Duration::from_secs(5);
 /// The same while an absent witness may have the deciding proof. This outlasts a restart.
 const WAIT_FOR_ABSENT: Duration = Duration::from_secs(30);
+/// The same after a quorum was missing. The witnesses that return must first catch up.
+const WAIT_FOR_RETURNED: Duration = Duration::from_secs(60);
+/// A quorum that is in reach has answered within this time.
+const QUORUM_WITHIN: Duration = Duration::from_secs(2);
 /// A skip of more heights may be a client's mistake. The cure is a new key, which signs under that skip.
 const LEAP: u64 = 1 << 20;
 /// So a node promises a leap only once it has delivered this many blocks above. That leaves time for two surveys
@@ -51,11 +56,16 @@ pub(super) struct Skips {
     pruned: Spans,
     /// The block whose skip holds the watermark back.
     awaited: Option<Height>,
-    /// Since when the table has had no room for the blocks up to each height, lowest first. A freeze does not count.
+    /// Since when the table has had no room for the blocks up to each height, lowest first. A freeze does not count,
+    /// and nor does the time without a quorum.
     surplus: VecDeque<(Height, Time)>,
     ran_at: Time,
     /// A witness has the proof of an open skip, and another has not answered.
     pub awaits_absent: bool,
+    /// Since when an [overdue](Self::is_overdue) skip has found no quorum in reach.
+    lacks_quorum_since: Option<Time>,
+    /// The newest block at the end of the last such time.
+    outlasted: Height,
     /// Covers the heights that the floor has passed without a proof, since those were last taken.
     unproven: Option<Span>,
 }
@@ -126,10 +136,28 @@ impl Skips {
         self.awaited
     }
 
+    /// Whether a skip holds the watermark back although the table has too many blocks.
+    pub fn is_overdue(&self) -> bool {
+        self.awaited.is_some() && !self.surplus.is_empty()
+    }
+
+    pub fn lacks_quorum(&self) -> bool {
+        self.lacks_quorum_since.is_some()
+    }
+
+    pub fn set_lacks_quorum(&mut self, now: Time, lacks_quorum: bool, newest: Height) {
+        self.lacks_quorum_since = lacks_quorum.then(|| self.lacks_quorum_since.unwrap_or(now));
+        if self.lacks_quorum_since.is_some_and(|since| now - since >= QUORUM_WITHIN) {
+            self.outlasted = newest;
+        }
+    }
+
     /// Records the highest of the blocks that the table has too many.
     pub fn set_surplus(&mut self, now: Time, highest: Option<Height>) {
         let idle = now - std::mem::replace(&mut self.ran_at, now);
-        if idle >= FROZEN_AFTER {
+        if self.lacks_quorum() {
+            self.surplus.iter_mut().for_each(|(_, since)| *since += idle);
+        } else if idle >= FROZEN_AFTER {
             // A little does count, or a node that is always so slow would never prune.
             self.surplus.iter_mut().for_each(|(_, since)| *since += idle - FROZEN_AFTER / 10);
         }
@@ -143,7 +171,13 @@ impl Skips {
     /// Whether the watermark waits for more proof of the skip below the block at a height.
     pub fn wait(&mut self, now: Time, height: Height) -> bool {
         self.awaited = Some(height);
-        let wait = if self.awaits_absent { WAIT_FOR_ABSENT } else { WAIT };
+        let wait = if height <= self.outlasted {
+            WAIT_FOR_RETURNED
+        } else if self.awaits_absent {
+            WAIT_FOR_ABSENT
+        } else {
+            WAIT
+        };
         let surplus = self.surplus.iter().find(|&&(highest, _)| height <= highest);
         surplus.is_none_or(|&(_, since)| now - since < wait)
     }

@@ -7,8 +7,8 @@ use bytes::{Buf, BufMut};
 use super::{MAX_DIRECT_FRAME, Malformed, Post, take};
 use crate::names::{BlockHash, Height};
 
-/// The bytes of each frame before its heights, with its kind.
-const CANVASS_HEAD: usize = 1 + 8 + 1 + 4 + 1;
+/// The bytes of each frame besides its heights, with its kind.
+const CANVASS_HEAD: usize = 1 + 8 + 1 + 4 + 1 + 1;
 const TALLIES_HEAD: usize = 1 + 8 + Post::LEN + 1;
 /// The bytes of a tally before its hashes.
 const TALLY_HEAD: usize = 8 + 4 + 1;
@@ -32,6 +32,8 @@ pub struct Canvass {
     pub max_age: Duration,
     /// At most [`Self::MAX_HEIGHTS`].
     pub heights: Vec<Height>,
+    /// The tallies must rest on a quorum, and name the blocks that those have had but cannot supply too.
+    pub is_for_denial: bool,
 }
 
 /// Which blocks may have been confirmed at a height.
@@ -58,6 +60,8 @@ pub struct Tallies {
     pub post: Post,
     /// See [`PollAnswer::is_settled`](super::PollAnswer::is_settled).
     pub is_settled: bool,
+    /// As [in the canvass](Canvass::is_for_denial).
+    pub is_for_denial: bool,
     /// As many as [fit](Canvass::fitting).
     pub tallies: Vec<Tally>,
 }
@@ -87,7 +91,9 @@ impl Canvass {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<Canvass, Malformed> {
         let (stamp, hops, max_age) = (rest.try_get_u64()?, rest.try_get_u8()?, take_age(rest)?);
         let heights = (0..rest.try_get_u8()?).map(|_| rest.try_get_u64().map(Height));
-        let canvass = Canvass { stamp, hops, max_age, heights: heights.collect::<Result<_, _>>()? };
+        let heights = heights.collect::<Result<_, _>>()?;
+        let is_for_denial = rest.try_get_u8()? & 1 != 0;
+        let canvass = Canvass { stamp, hops, max_age, heights, is_for_denial };
         let is_sound = canvass.heights.len() <= Self::MAX_HEIGHTS
             && std::mem::take(rest).len() == canvass.padding();
         is_sound.then_some(canvass).ok_or(Malformed)
@@ -99,6 +105,7 @@ impl Canvass {
         put_age(out, self.max_age);
         out.put_u8(self.heights.len() as u8);
         self.heights.iter().for_each(|height| out.put_u64(height.0));
+        out.put_u8(self.is_for_denial.into());
         out.put_bytes(0, self.padding());
     }
 }
@@ -152,17 +159,23 @@ impl Tally {
 impl Tallies {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<Tallies, Malformed> {
         let (stamp, post) = (rest.try_get_u64()?, Post::parse(rest)?);
-        let (is_settled, mut tallies) = (rest.try_get_u8()? & 1 != 0, Vec::new());
+        let (flags, mut tallies) = (rest.try_get_u8()?, Vec::new());
         while !rest.is_empty() {
             tallies.push(Tally::parse(rest)?);
         }
-        Ok(Tallies { stamp, post, is_settled, tallies })
+        Ok(Tallies {
+            stamp,
+            post,
+            is_settled: flags & 1 != 0,
+            is_for_denial: flags & 2 != 0,
+            tallies,
+        })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_u64(self.stamp);
         self.post.write(out);
-        out.put_u8(self.is_settled.into());
+        out.put_u8(u8::from(self.is_settled) | u8::from(self.is_for_denial) << 1);
         self.tallies.iter().for_each(|tally| tally.write(out));
     }
 }
@@ -187,7 +200,8 @@ mod tests {
             for held in [None, Some(0), Some(9)].map(|byte| byte.map(|byte| BlockHash([byte; 32])))
             {
                 let (heights, age) = ((1..=count).map(Height).collect(), Duration::from_millis(7));
-                let canvass = Canvass { stamp: 1, hops: 2, max_age: age, heights };
+                let is_for_denial = held.is_some();
+                let canvass = Canvass { stamp: 1, hops: 2, max_age: age, heights, is_for_denial };
                 let tallies = canvass.fitting(canvass.heights.iter().map(|&height| Tally {
                     height,
                     candidates: (0..candidates).map(|byte| BlockHash([byte; 32])).collect(),
@@ -196,7 +210,13 @@ mod tests {
                     held,
                 }));
                 assert!(tallies.len() as u64 == count || tallies[0].hashes().count() > 1);
-                let answer = Tallies { stamp: 1, post: Post::default(), is_settled: true, tallies };
+                let answer = Tallies {
+                    stamp: 1,
+                    post: Post::default(),
+                    is_settled: true,
+                    is_for_denial,
+                    tallies,
+                };
                 let [asked, said] =
                     [Frame::Canvass(canvass), Frame::Tallies(answer)].map(|frame| {
                         let bytes = frame.to_vec();

@@ -40,7 +40,7 @@ pub struct PollAnswer {
     pub is_settled: bool,
     /// With more room its floor would be lower.
     pub is_cut: bool,
-    /// The answer can carry a denial. One to a poll with hops cannot if it rests on a lot, or on an earlier epoch.
+    /// The answer can carry a denial. One to a poll with hops can only if it rests on a quorum of the present epoch.
     pub is_firm: bool,
     /// If the poll had hops: how long ago the sender was last up to date.
     pub age: Duration,

@@ -68,7 +68,13 @@ fn unready_ms_beside(net: &mut Net, Greed { pin, canvasses, heights, hops }: Gre
         }
         for _ in 0..canvasses {
             let heights = heights.by_ref().take(Canvass::MAX_HEIGHTS).collect();
-            let canvass = Canvass { stamp: step, hops, max_age: Duration::ZERO, heights };
+            let canvass = Canvass {
+                stamp: step,
+                hops,
+                max_age: Duration::ZERO,
+                heights,
+                is_for_denial: false,
+            };
             net.inject(greedy, pin, &Frame::Canvass(canvass));
         }
         net.run(100);
