@@ -2,8 +2,6 @@
 //!
 //! Invariant: what a reader holds when it is told [`Early::Whole`] is a beginning of the delivered block.
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
 use rhizome_mesh::Height;
 use tokio::sync::watch;
@@ -39,14 +37,21 @@ pub struct Beginning {
     verified: Verified,
 }
 
-/// The bytes that have matched a signed hash.
+/// How far a reader is. It keeps no chunk, or a slow reader would keep a block in memory after the mesh has let it go.
 #[derive(Default)]
 struct Verified {
     /// Within one of the mesh's attempts, chunks are only added.
     attempt: u32,
+    /// The chunks that have matched a signed hash.
+    signed: Prefix,
+    /// Those of them that the reader has had.
+    given: Prefix,
+}
+
+#[derive(Clone, Default)]
+struct Prefix {
     chunks: usize,
     hasher: blake3::Hasher,
-    unread: VecDeque<Early>,
 }
 
 impl Node {
@@ -62,28 +67,25 @@ impl Beginning {
     /// Waits for news of the block. [`Early::Whole`] is the last, and further calls repeat it. Dropping the future loses nothing.
     pub async fn next(&mut self) -> Result<Early, BlockError> {
         loop {
-            if let Some(early) = self.verified.unread.pop_front() {
-                return Ok(early);
-            }
             if self.node.0.shared.store.ledger().has_settled(self.height) {
                 return self.conclude().await;
             }
             // The packet thread must not wait for the hashing.
             let newest = self.newest.borrow_and_update().clone();
-            if let Some(rhizome_mesh::Beginning { attempt, segment, chunks }) = newest {
-                self.verified.extend(attempt, &chunks, segment.hash().0);
+            if let Some(rhizome_mesh::Beginning { attempt, segment, chunks }) = newest
+                && let Some(early) = self.verified.next(attempt, &chunks, segment.hash().0)
+            {
+                return Ok(early);
             }
-            if self.verified.unread.is_empty() {
-                tokio::select! {
-                    changed = self.newest.changed() => changed.map_err(|_| Stopped)?,
-                    delivered = self.node.delivered(self.height) => delivered?,
-                }
+            tokio::select! {
+                changed = self.newest.changed() => changed.map_err(|_| Stopped)?,
+                delivered = self.node.delivered(self.height) => delivered?,
             }
         }
     }
 
     async fn conclude(&mut self) -> Result<Early, BlockError> {
-        if self.verified.chunks > 0
+        if self.verified.given.chunks > 0
             && !self.verified.begins(&self.node.block_parts(self.height).await?)
         {
             self.verified = Verified::default();
@@ -94,33 +96,42 @@ impl Beginning {
     }
 }
 
+impl Prefix {
+    fn push(&mut self, chunk: &[u8]) {
+        self.chunks += 1;
+        self.hasher.update(chunk);
+    }
+}
+
 impl Verified {
-    /// Takes in a beginning's chunks, if they have the hash that is signed for them.
-    fn extend(&mut self, attempt: u32, chunks: &[Bytes], signed: [u8; 32]) {
+    /// What the reader gets next of a beginning. Its chunks count only if they have the hash that is signed for them.
+    fn next(&mut self, attempt: u32, chunks: &[Bytes], signed: [u8; 32]) -> Option<Early> {
         if attempt != self.attempt {
-            let unread = (self.chunks > 0).then_some(Early::Withdrawn).into_iter().collect();
-            *self = Verified { attempt, unread, ..Verified::default() };
+            let earlier = std::mem::replace(self, Verified { attempt, ..Verified::default() });
+            if earlier.given.chunks > 0 {
+                return Some(Early::Withdrawn);
+            }
         }
-        let (new, mut hasher) =
-            (chunks.get(self.chunks..).unwrap_or_default(), self.hasher.clone());
-        let parts = Vec::from_iter(new.iter().map(|chunk| {
-            let offset = hasher.count() as usize;
-            hasher.update(chunk);
-            Early::Undelivered { offset, bytes: chunk.clone() }
-        }));
-        if hasher.finalize() == signed {
-            (self.chunks, self.hasher) = (self.chunks + new.len(), hasher);
-            self.unread.extend(parts);
+        if self.given.chunks == self.signed.chunks {
+            let mut longer = self.signed.clone();
+            chunks.iter().skip(longer.chunks).for_each(|chunk| longer.push(chunk));
+            if longer.hasher.finalize() == signed {
+                self.signed = longer;
+            }
         }
+        let bytes = chunks.get(..self.signed.chunks)?.get(self.given.chunks)?.clone();
+        let offset = self.given.hasher.count() as usize;
+        self.given.push(&bytes);
+        Some(Early::Undelivered { offset, bytes })
     }
 
     fn begins(&self, block: &[Bytes]) -> bool {
         let mut hasher = blake3::Hasher::new();
         for part in block {
-            let lacking = (self.hasher.count() - hasher.count()) as usize;
+            let lacking = (self.given.hasher.count() - hasher.count()) as usize;
             hasher.update(&part[..part.len().min(lacking)]);
         }
-        hasher.finalize() == self.hasher.finalize()
+        hasher.finalize() == self.given.hasher.finalize()
     }
 }
 
@@ -135,8 +146,8 @@ mod tests {
         signed: &str,
     ) -> Vec<Early> {
         let chunks = Vec::from_iter(chunks.iter().map(|&chunk| Bytes::from(chunk)));
-        verified.extend(attempt, &chunks, blake3::hash(signed.as_bytes()).into());
-        verified.unread.drain(..).collect()
+        let signed = blake3::hash(signed.as_bytes()).into();
+        std::iter::from_fn(|| verified.next(attempt, &chunks, signed)).collect()
     }
 
     fn part(offset: usize, text: &'static str) -> Early {

@@ -35,6 +35,8 @@ use crate::Ends;
 const PATIENCE: Duration = Duration::from_secs(60);
 /// The connections that the kernel keeps until they are accepted. The default of 128 loses some of a burst.
 const BACKLOG: u32 = 4096;
+/// The most that a connection buffers each way, and so the longest head of a request. The default is 400 KB.
+const MAX_BUFFER: usize = 32 << 10;
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// Each request has its connection among its extensions.
@@ -193,6 +195,7 @@ async fn serve(router: Router, connection: Arc<Connection>) {
     let serving = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(PATIENCE)
+        .max_buf_size(MAX_BUFFER)
         // A client that has closed its sending side may still want its answer (RFC 9112, section 9.6).
         .half_close(true)
         .serve_connection(TokioIo::new(socket.clone()), service);

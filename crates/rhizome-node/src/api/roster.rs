@@ -11,6 +11,8 @@ use axum::response::IntoResponse;
 use bytes::Bytes;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
+use toml_parser::Source;
+use toml_parser::lexer::TokenKind;
 
 use super::Ctx;
 use super::blocks::{SYNC_PATIENCE, bad_query};
@@ -25,7 +27,9 @@ const MAX_BYTES: usize = 32 << 20;
 /// The TOML parser needs up to 100 bytes for each mark, such as a comma, and 1 KB for each that opens a table. So 30 MiB
 /// of `1,` took 2.6 GB. These are what the most members need, with a name, a salt, a stake and a proof each.
 const MAX_MARKS: usize = 64 * Roster::MAX_MEMBERS;
-const MAX_OPENINGS: usize = 8 * Roster::MAX_MEMBERS;
+/// These two count only outside strings and comments, so that no address's dots leave room for a table.
+const MAX_VALUES: usize = 12 * Roster::MAX_MEMBERS;
+const MAX_OPENINGS: usize = 4 * Roster::MAX_MEMBERS;
 
 type Options = Result<Query<ReloadOptions>, QueryRejection>;
 
@@ -75,8 +79,19 @@ pub async fn put(
 
 fn check_marks(text: &[u8]) -> Result<(), Refusal> {
     let marks = text.iter().filter(|byte| !byte.is_ascii_alphanumeric()).count();
-    let openings = text.iter().filter(|byte| matches!(byte, b'[' | b'{' | b'.')).count();
-    if marks <= MAX_MARKS && openings <= MAX_OPENINGS {
+    let (mut values, mut openings) = (0, 0);
+    // The node refuses a text that is not UTF-8 without parsing it.
+    let parsed = str::from_utf8(text).ok().filter(|_| marks <= MAX_MARKS).unwrap_or_default();
+    for token in Source::new(parsed).lex() {
+        match token.kind() {
+            TokenKind::Equals | TokenKind::Comma => values += 1,
+            TokenKind::Dot | TokenKind::LeftSquareBracket | TokenKind::LeftCurlyBracket => {
+                openings += 1;
+            }
+            _ => {}
+        }
+    }
+    if marks <= MAX_MARKS && values <= MAX_VALUES && openings <= MAX_OPENINGS {
         return Ok(());
     }
     let message =

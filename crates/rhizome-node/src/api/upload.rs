@@ -55,6 +55,9 @@ impl Upload {
         let Some(bytes) = bytes.map_err(|_| too_slow())?? else { return Ok(None) };
         check_plain(headers)?;
         check_whole(headers, bytes.len())?;
+        // A body without a length has had the capacity of the largest, and only its length is counted from here on. A copy
+        // frees that buffer whole, for the next upload to use.
+        let bytes = if bytes.len() < capacity / 2 { bytes.as_slice().to_vec() } else { bytes };
         Ok(Some(Upload { bytes: bytes.into(), room }))
     }
 }
@@ -122,4 +125,18 @@ pub fn busy() -> Refusal {
 pub fn too_large(what: &str, max: usize) -> Refusal {
     let message = format!("{what} may have at most {max} bytes");
     Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message).with("max", max)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_short_body_without_a_length_does_not_keep_the_buffer_of_the_largest() {
+        let parts = futures_util::stream::iter([Ok::<_, std::io::Error>("a short block")]);
+        let (rooms, headers) = (Rooms::new(1 << 20, 1 << 20), HeaderMap::new());
+        let upload = Upload::read(&rooms, &headers, Body::from_stream(parts), 1 << 20).await;
+        let bytes = upload.ok().flatten().unwrap().bytes.try_into_mut().unwrap();
+        assert!(bytes == "a short block" && bytes.capacity() <= 2 * bytes.len());
+    }
 }

@@ -112,3 +112,12 @@ fn a_node_with_no_file_left_says_that_it_is_busy() {
         next_line(&mut hold(node, WATCH), "HTTP").contains("200").then_some(())
     });
 }
+
+#[test]
+fn a_request_whose_head_does_not_end_within_32_kib_is_refused() {
+    let network = Network::ready(1);
+    let head = |len| format!("GET /livez HTTP/1.0\r\nfiller: {}", "x".repeat(len));
+    for (request, status) in [(head(30_000) + "\r\n\r\n", "200"), (head(32 << 10), "431")] {
+        assert_eq!(&next_line(&mut hold(&network.nodes[0], &request), "HTTP")[9..12], status);
+    }
+}

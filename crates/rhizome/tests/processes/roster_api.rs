@@ -129,6 +129,10 @@ fn a_refused_roster_changes_nothing_and_a_dry_run_gives_the_same_reason() {
     for values in ["1,".repeat(15 << 20), "{a=1},".repeat(1 << 20)] {
         put(node, "", format!("a = [{values}]")).assert_error(413, "too_large");
     }
+    let tables = String::from_iter((0..60_000).map(|key| format!("k{key}.a.a.a.a.a.a.a.a=1\n")));
+    for body in [tables, format!("a = [{}]", "1,".repeat(1 << 20))] {
+        put(node, "", body).assert_error(413, "too_large");
+    }
     let compressed = [("content-encoding", "gzip")];
     node.request("PUT", "/v1/roster", &compressed, &next).assert_error(415, "encoded");
     node.request_as_stranger("PUT", "/v1/roster", &[], &next).assert_error(401, "unauthorized");
