@@ -6,6 +6,7 @@
 //!
 //! Invariants:
 //! - A keeper signs only what its own host has named, so a wrong position does not sustain itself.
+//! - The keepers of a term that is far off do not decide among themselves that it has begun.
 //! - Each signature that is checked is charged to the link, and a false one ends the link.
 
 use std::collections::BTreeMap;
@@ -19,7 +20,7 @@ use rhizome_multicast::neighbours::Neighbours;
 use rhizome_multicast::slot::{Sender, Slot, Slots};
 use rhizome_multicast::time::{REPEAT_EVERY, SAVE_EVERY};
 use rhizome_multicast::uplink::Uplink;
-use rhizome_overlay::{Committee, Positions, PublicKey, Roster};
+use rhizome_overlay::{Committee, Positions, PublicKey, Roster, WitnessSet};
 use rhizome_wire::names::Height;
 use rhizome_wire::spans::{self, Span};
 use rhizome_wire::wire::{Bulletin, BulletinRequest, Frame};
@@ -43,13 +44,22 @@ struct Rations {
     answers: Budget,
 }
 
+/// What decides whose bulletins lead a node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Outlook {
+    /// How many committees' terms are near or past. The first always is.
+    near: usize,
+    /// How many have begun, by the blocks that the members hold.
+    begun: usize,
+    has_host: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Bulletins {
     /// The newest bulletin of each keeper.
     newest: BTreeMap<PublicKey, Bulletin>,
-    /// How many committees could be led by a sole keeper when the bulletins were last counted, unless
-    /// they have changed since.
-    counted_with: Option<usize>,
+    /// By what the bulletins were last counted, unless they have changed since.
+    counted_with: Option<Outlook>,
     /// A neighbour wants bulletins, so this node fetches them even if it has no use for them itself.
     is_asked: bool,
     is_unsaved: bool,
@@ -152,11 +162,12 @@ impl Bulletins {
     }
 
     /// Signs and asks, if it is time. Returns the heights that enough keepers name, if they may have changed.
+    /// Enough members hold a block at or above `newest`.
     pub fn handle_upkeep<B: Backend>(
         &mut self,
         now: Time,
         config: &Config,
-        position: &Position,
+        (position, newest): (&Position, Height),
         neighbours: &Neighbours,
         uplink: &mut Uplink,
     ) -> Vec<Span> {
@@ -172,20 +183,57 @@ impl Bulletins {
         if now >= self.ask_at {
             self.ask(now, roster, neighbours, uplink);
         }
-        // A sole keeper may lead a node whose host stands between it and the watermark, once its term is near.
-        let (committees, limit) = (keepers.committees(), position.near_terms().0);
-        let near =
-            committees.partition_point(|it| position.has_host() && *it.heights.start() <= limit);
-        if self.counted_with.replace(near) == Some(near) {
+        let up_to = |height: Height| {
+            keepers.committees().partition_point(|it| *it.heights.start() <= height.0)
+        };
+        let (near, begun) = (up_to(position.near_terms()), up_to(newest));
+        let outlook = Outlook { near, begun, has_host: position.has_host() };
+        if self.counted_with.replace(outlook) == Some(outlook) {
             return Vec::new();
         }
-        let named = committees.iter().enumerate().flat_map(|(index, committee)| {
-            let is_sole = index < near && committee.keys.len() == 1;
-            spans::shared_by(self.named_in(committee), |keepers, weight| {
+        self.count(roster, outlook)
+    }
+
+    /// The heights that enough keepers name. A committee has a say once its term is near, or once the members, the
+    /// keepers in office or over a third of all stake have reached it.
+    fn count(&self, roster: &Roster, Outlook { near, begun, has_host }: Outlook) -> Vec<Span> {
+        let committees = roster.keepers().committees();
+        let in_office = committees[..near].last();
+        let named = committees.iter().enumerate().filter_map(|(index, committee)| {
+            // A sole keeper may lead a node whose host stands between it and the watermark.
+            let is_sole = has_host && index < near && committee.keys.len() == 1;
+            let named = spans::shared_by(self.named_in(committee), |keepers, weight| {
                 is_sole && keepers == 1 || committee.is_enough(keepers, weight)
-            })
+            });
+            let first = Height(*committee.heights.start());
+            let has_say = || {
+                index < near.max(begun)
+                    || in_office
+                        .is_some_and(|in_office| self.has_committee_reached(in_office, first))
+                    || self.has_a_third_reached(roster, first)
+            };
+            (!named.is_empty() && has_say()).then_some(named)
         });
-        named.collect()
+        named.flatten().collect()
+    }
+
+    /// Whether a keeper names this height or a higher one.
+    fn has_reached(&self, keeper: &PublicKey, height: Height) -> bool {
+        let highest = self.newest.get(keeper).and_then(|bulletin| bulletin.spans().first());
+        highest.is_some_and(|span| height <= *span.end())
+    }
+
+    fn has_committee_reached(&self, committee: &Committee, height: Height) -> bool {
+        let has_reached = |keeper: &PublicKey| self.has_reached(keeper, height);
+        let keepers = committee.keys.iter().filter(|keeper| has_reached(keeper)).count();
+        (keepers, committee.keys.len()) == (1, 1)
+            || committee.is_enough(keepers, committee.weights.weight(has_reached))
+    }
+
+    fn has_a_third_reached(&self, roster: &Roster, height: Height) -> bool {
+        let members = roster.ids().map(|id| roster.member(id));
+        let stakes: WitnessSet = members.map(|member| (member.key, member.stake)).collect();
+        stakes.is_over_a_third(|member| self.has_reached(member, height))
     }
 
     /// The spans of a committee's heights that each of its keepers names, with that keeper's weight.
@@ -302,7 +350,7 @@ mod tests {
             bulletins.handle_upkeep::<Ristretto>(
                 at(ms),
                 config,
-                table.position(),
+                (table.position(), Height::ZERO),
                 &neighbours,
                 uplink,
             )

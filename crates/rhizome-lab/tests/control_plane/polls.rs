@@ -11,6 +11,7 @@ use rhizome_mesh::{
 
 use crate::epochs::refounded;
 use crate::net::{Net, TURNS, bytes, identity, members, pin, roster};
+use crate::pins::link;
 use crate::{chain, is_inventory, range};
 
 fn running(count: usize) -> Net {
@@ -27,11 +28,6 @@ fn confirm(net: &mut Net, height: u64) {
     net.produce(height);
     net.run(10);
     assert!(net.confirm(net.owner(height), height).is_safe(), "{height} was not confirmed");
-}
-
-fn link(net: &mut Net, one: usize, other: usize) {
-    net.nodes[one].config.pins.push(pin(other));
-    net.nodes[other].config.pins.push(pin(one));
 }
 
 /// Twelve public members. Member 12 is hidden behind 10 and 11, and 13, 14 and 15 are followers, each behind the

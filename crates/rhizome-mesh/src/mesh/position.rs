@@ -63,12 +63,13 @@ impl<B: Backend> Mesh<B> {
         let table = &mut self.table;
         let Multicast { config, around, out, .. } = &mut self.multicast;
         let (neighbours, uplink) = (&around.neighbours, &mut out.uplink);
+        let position = table.position();
+        let (newest, lead) = (self.polls.newest(position), self.polls.lead(position));
         let named =
-            self.bulletins.handle_upkeep::<B>(now, config, table.position(), neighbours, uplink);
+            self.bulletins.handle_upkeep::<B>(now, config, (position, newest), neighbours, uplink);
         table.save_entered(now);
         out.events.extend(self.bulletins.poll_save(now).map(Event::Bulletins));
-        let lead = self.polls.lead(table.position().has_host());
-        if table.enter(named) | table.follow_members(self.polls.newest(), lead) {
+        if table.enter(named) | table.follow_members(newest, lead) {
             self.reconsider_headers(now);
         }
     }

@@ -38,7 +38,7 @@ pub(crate) use self::panel::Office;
 use self::panel::Panel;
 pub(crate) use self::read::Word;
 use self::read::{Asker, Read};
-use crate::table::Table;
+use crate::table::{Position, Table};
 
 /// How often a node polls when nobody waits for the result.
 const POLL_EVERY: Duration = Duration::from_secs(2);
@@ -530,20 +530,22 @@ impl Polls {
     }
 
     /// The highest height at or above which most members hold a block, or 0.
-    pub fn newest(&self) -> Height {
-        self.newest_of(1)
+    pub fn newest(&self, position: &Position) -> Height {
+        self.newest_of(1, position)
     }
 
-    /// The same if it may take the node into a term that is not near, or 0. No single peer may, and nor may
+    /// The same if it may take the node across a term that producers share, or 0. No single peer may, and nor may
     /// pins unless the node prunes by its host.
-    pub fn lead(&self, has_host: bool) -> Height {
-        if has_host || !self.is_second_hand() { self.newest_of(2) } else { Height::ZERO }
+    pub fn lead(&self, position: &Position) -> Height {
+        let may_lead = position.has_host() || !self.is_second_hand();
+        if may_lead { self.newest_of(2, position) } else { Height::ZERO }
     }
 
-    fn newest_of(&self, fewest: usize) -> Height {
+    fn newest_of(&self, fewest: usize, position: &Position) -> Height {
+        let near = position.end_of_near_terms();
         let reads =
             std::iter::once(&self.witnesses).chain(self.lot.as_ref().map(|lot| &lot.members));
-        reads.map(|read| read.newest(fewest)).max().unwrap_or(Height::ZERO)
+        reads.map(|read| read.newest(fewest, near, &self.asker)).max().unwrap_or(Height::ZERO)
     }
 }
 

@@ -106,22 +106,26 @@ impl Panel {
         }
     }
 
-    /// The pins that are linked and nearest to the public members.
+    /// The pins that are nearest to the public members, while half of those are linked, and otherwise all that
+    /// can be sources. Pins without a link count too, or a cut would leave the say to any one that remains.
     pub fn of_pins(config: &Config, around: &Neighbourhood) -> Panel {
-        let (roster, pins) = (&config.roster, around.neighbours.sources().map(|(_, pin)| pin.id));
-        let standings = [Standing::Public, Standing::Hidden, Standing::Follower];
-        let nearest = standings
+        let (roster, own) = (&config.roster, config.roster.standing(around.me));
+        let linked =
+            around.neighbours.sources().map(|(_, pin)| (pin.id, roster.member(pin.id).key));
+        let mut members = Vec::from_iter(linked);
+        let all = WitnessSet::of_equals(config.pins.iter().map(|pin| pin.key))
+            .filter(|key| own == Standing::Follower || roster.find(key).is_some());
+        let nearest = [Standing::Public, Standing::Hidden, Standing::Follower]
             .into_iter()
-            .find(|&standing| pins.clone().any(|pin| roster.standing(pin) == standing));
-        let pins = pins.filter(|&pin| Some(roster.standing(pin)) == nearest);
-        let members = Vec::from_iter(pins.map(|pin| (pin, roster.member(pin).key)));
-        Panel {
-            kind: Kind::Pins { are_peers: nearest == Some(roster.standing(around.me)) },
-            set: WitnessSet::of_equals(members.iter().map(|&(_, key)| key)),
-            members,
-            me: config.identity.key(),
-            has_vote: false,
-        }
+            .map(|standing| {
+                (all.filter(|key| roster.standing_of(key) == standing), standing == own)
+            })
+            .find(|(pins, _)| !pins.is_empty())
+            .filter(|(pins, _)| pins.is_half(|pin| members.iter().any(|(_, key)| key == pin)));
+        let (set, are_peers) = nearest.unwrap_or((all, false));
+        members.retain(|(_, key)| set.contains(key));
+        let (kind, me) = (Kind::Pins { are_peers }, config.identity.key());
+        Panel { kind, set, members, me, has_vote: false }
     }
 
     fn new(kind: Kind, set: WitnessSet, config: &Config) -> Panel {
@@ -200,6 +204,23 @@ impl Panel {
                 }
                 Kind::Lot | Kind::Pins { .. } => self.is_enough(votes, false),
             }
+    }
+
+    /// Whether voters that [can lead](Self::can_lead) may do so into a term that is not near. This node's own weight
+    /// counts against them, unless it is out of office and has yet to settle: after a lost disk, only the others know
+    /// where the chain is.
+    pub fn can_lead_far(&self, votes: Votes<'_>, is_settled: bool) -> bool {
+        match self.kind {
+            Kind::Epoch(_) | Kind::Filed => {
+                let is_lost = !self.has_vote && !is_settled;
+                self.set.is_over_a_third(|key| *key != self.me && votes(key))
+                    || is_lost && self.set.filter(|key| *key != self.me).is_quorum(votes)
+            }
+            Kind::Pins { are_peers: false } => {
+                WitnessSet::of_equals(self.members.iter().map(|&(_, key)| key)).is_most(votes)
+            }
+            Kind::Lot | Kind::Pins { are_peers: true } => true,
+        }
     }
 
     /// How many other members have voted, and how many would be `enough`.

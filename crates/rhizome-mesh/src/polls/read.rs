@@ -295,8 +295,8 @@ impl Read {
     }
 
     /// The highest height at or above which enough members hold a block, and at least so many, or 0. Members of any
-    /// epoch count, since the node may need their word to catch up on that epoch.
-    pub fn newest(&self, fewest: usize) -> Height {
+    /// epoch count, since the node may need their word to catch up on that epoch. It takes more of them beyond the `near` terms.
+    pub fn newest(&self, fewest: usize, near: Height, asker: &Asker) -> Height {
         let newest =
             |key: &PublicKey| Some(*self.voters.get(key)?.latest.as_ref()?.held.first()?.end());
         let mut heights = Vec::from_iter(self.voters.keys().filter_map(newest));
@@ -304,8 +304,11 @@ impl Read {
         let Some(&highest) = heights.get(fewest - 1) else { return Height::ZERO };
         // Most members agree, and each test weighs the whole panel.
         heights.dedup();
-        let too_high = heights
-            .partition_point(|&height| !self.panel.can_lead(&|key| newest(key) >= Some(height)));
+        let too_high = heights.partition_point(|&height| {
+            let votes = &|key: &PublicKey| newest(key) >= Some(height);
+            !self.panel.can_lead(votes)
+                || height > near && !self.panel.can_lead_far(votes, asker.is_settled)
+        });
         heights.get(too_high).map_or(Height::ZERO, |&height| height.min(highest))
     }
 

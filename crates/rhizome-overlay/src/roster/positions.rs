@@ -19,16 +19,10 @@ pub enum Positions {
 }
 
 impl Positions {
-    /// What holds if a roster does not say. A sole producer is trusted, and so is its successor.
+    /// What holds if a roster does not say. A successor is trusted only in its
+    /// [sole term](super::Roster::sole_terms), and only once the chain has come near that.
     pub(super) fn usual(producers: &[&Member]) -> Positions {
-        let precedes = |one: &Member, other: &Member| {
-            one.last_height.zip(other.first_height).is_some_and(|(last, first)| last < first)
-        };
-        match producers {
-            [_] => Positions::Trusted,
-            [one, other] if precedes(one, other) || precedes(other, one) => Positions::Trusted,
-            _ => Positions::Given,
-        }
+        if producers.len() == 1 { Positions::Trusted } else { Positions::Given }
     }
 }
 

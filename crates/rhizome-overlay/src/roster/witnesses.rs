@@ -169,6 +169,11 @@ impl WitnessSet {
         !self.is_empty() && self.weight(votes) * 3 >= self.total
     }
 
+    /// Whether these voters have [over a third](Self::over_a_third) of the weight.
+    pub fn is_over_a_third(&self, votes: impl Fn(&PublicKey) -> bool) -> bool {
+        self.weight(votes) >= Self::over_a_third(self.total)
+    }
+
     /// For messages: how many of the voters are members, and the fewest members that would be `enough`, if the
     /// heaviest voters came first and the heaviest of the others after them.
     pub fn progress(
