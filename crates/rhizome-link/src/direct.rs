@@ -62,6 +62,9 @@ impl DirectHead {
 pub struct DirectKey(Zeroizing<[u8; 32]>);
 
 impl DirectKey {
+    /// How much longer a datagram is than its payload.
+    pub const OVERHEAD: usize = HEAD_LEN + TAG_LEN;
+
     /// The key that follows from a secret of the two members and their keys in the roster, given in any order.
     pub fn derive(shared: &[u8; 32], mut members: [[u8; 32]; 2], network_id: &[u8; 32]) -> Self {
         members.sort_unstable();

@@ -44,7 +44,8 @@ pub fn check(mut input: &[u8]) {
             _ => {}
         }
         assert!(inbound.held() <= 3 * MAX_VOTE_LEN);
-        for reply in [inbound.poll_receipts(now), outbound.poll_hello(now)].into_iter().flatten() {
+        let hello = outbound.poll_hello(now).map(Packet::Hello);
+        for reply in [inbound.poll_receipts(now), hello].into_iter().flatten() {
             assert_eq!(Packet::parse(&reply.to_vec()), Some(reply));
         }
         for lane in LANES {

@@ -18,6 +18,7 @@ mod shards;
 mod tests;
 mod vote;
 mod ways;
+mod whereabouts;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -37,7 +38,7 @@ use self::ration::Ration;
 use self::shards::{Shape, Shards};
 pub use self::vote::{MAX_COMMITTEE, MAX_VOTE_LEN, Topic, Vote, VoteCounters, VoteError};
 pub use self::ways::Surroundings;
-use self::ways::{Way, Ways};
+use self::ways::{Cargo, Way, Ways};
 use crate::event::ReplyPath;
 use crate::messages::Direct;
 
@@ -102,7 +103,7 @@ impl Votes {
             started: now,
             rng: StdRng::from_seed(blake3::derive_key("rhizome 1 votes", seed)),
             voters: BTreeMap::new(),
-            ways: Ways::default(),
+            ways: Ways::new(blake3::derive_key("rhizome 1 address tokens", seed)),
             agenda: Default::default(),
             rations: BTreeMap::new(),
             shares: [Pacer::new(1, 1 << 28); 2],
@@ -208,22 +209,22 @@ impl Votes {
         let prior_loss = node.around.neighbours.mean_loss_out();
 
         if let Some(receipts) = voter.inbound.poll_receipts(now) {
-            self.ways.send(now, (peer, way_back), &receipts.to_vec(), node);
-        } else if let Some(hello) = voter.outbound.poll_hello(now) {
-            let (hello, is_lost) = (hello.to_vec(), voter.outbound.is_lost(now));
+            self.ways.send(now, (peer, way_back), Cargo::Answer(&receipts.to_vec()), node);
+        } else if let Some(label) = voter.outbound.poll_hello(now) {
+            let (hello, is_lost) = (Cargo::Hello(label), voter.outbound.is_lost(now));
             if way_back != Way::Straight {
-                self.ways.send(now, (peer, way_back), &hello, node);
+                self.ways.send(now, (peer, way_back), hello, node);
             }
             if is_lost || node.needs_relay(peer) {
-                self.ways.seek(now, peer, &hello, node);
+                self.ways.seek(now, peer, label, node);
                 if is_lost || (way_back == Way::Straight && !node.is_public(peer)) {
                     self.canvass(now, node);
                 }
             } else {
-                self.ways.send(now, (peer, Way::Straight), &hello, node);
+                self.ways.send(now, (peer, Way::Straight), hello, node);
             }
         } else if let Some(part) = voter.outbound.poll_part(now, lane, prior_loss) {
-            self.ways.send(now, (peer, way), &part, node);
+            self.ways.send(now, (peer, way), Cargo::Other(&part), node);
             if way != Way::Straight && now >= voter.straighten_at {
                 voter.straighten_at = now + STRAIGHTEN_EVERY;
                 self.greet(now, peer, node);
@@ -232,8 +233,8 @@ impl Votes {
     }
 
     fn greet(&mut self, now: Time, peer: PeerId, node: &mut Surroundings<'_>) {
-        let hello = Packet::Hello(self.voter(peer).outbound.label(now));
-        self.ways.send(now, (peer, Way::Straight), &hello.to_vec(), node);
+        let hello = Cargo::Hello(self.voter(peer).outbound.label(now));
+        self.ways.send(now, (peer, Way::Straight), hello, node);
     }
 
     /// Greets every public member, to learn whom each relays to.
@@ -244,8 +245,8 @@ impl Votes {
         self.canvass_at = now + CANVASS_GAP;
         for peer in node.others() {
             if node.is_public(peer) && node.needs_relay(peer) {
-                let hello = Packet::Hello(self.voter(peer).outbound.label(now));
-                self.ways.seek(now, peer, &hello.to_vec(), node);
+                let label = self.voter(peer).outbound.label(now);
+                self.ways.seek(now, peer, label, node);
             } else if node.is_public(peer) {
                 self.greet(now, peer, node);
             }
@@ -262,7 +263,7 @@ impl Votes {
         check_committee(node).or(Err(Dropped::Stranger))?;
         let (from, packet) = (direct.from, Packet::parse(&direct.frame).ok_or(Dropped::Malformed)?);
         if let (Way::Straight, ReplyPath::Direct { route, .. }) = (way, direct.path) {
-            self.ways.record_source(now, from, route);
+            self.ways.record_source(now, from, route, direct.frame.len());
             node.messages.record_reply(from);
         }
         let outcome = match packet {
@@ -289,7 +290,11 @@ impl Votes {
                 }
                 taken.map(drop)
             }
-            Packet::Welcome(label, welcome) => {
+            Packet::Welcome(mut label, welcome) => {
+                if way == Way::Straight {
+                    let ticket = self.voter(from).outbound.ticket();
+                    label = self.ways.redeem(now, (from, ticket), label, node);
+                }
                 let is_ticket_new = welcome.ticket != label.session.ticket;
                 if (is_ticket_new || !self.voter(from).has_failed_by(now, way))
                     && self.handle_answer(now, (from, way), label)
@@ -350,7 +355,7 @@ impl Votes {
                 voter.outbound.hurry();
             }
         }
-        self.ways.send(now, (asking.from, way), &welcome.to_vec(), node);
+        self.ways.send(now, (asking.from, way), Cargo::Answer(&welcome.to_vec()), node);
         Ok(())
     }
 

@@ -124,6 +124,10 @@ impl Outbound {
         self.is_lost(now) && !self.is_lost(now - SEEK_AFTER)
     }
 
+    pub fn ticket(&self) -> u64 {
+        self.session.ticket
+    }
+
     pub fn label(&mut self, now: Time) -> Label {
         self.last_stamp = now.as_nanos().max(self.last_stamp + 1);
         Label { session: self.session, stamp: self.last_stamp }
@@ -137,7 +141,8 @@ impl Outbound {
         }
     }
 
-    pub fn poll_hello(&mut self, now: Time) -> Option<Packet<'static>> {
+    /// The label of the next hello, if one is due.
+    pub fn poll_hello(&mut self, now: Time) -> Option<Label> {
         if now < self.hello_at() {
             return None;
         }
@@ -148,7 +153,7 @@ impl Outbound {
         };
         self.hellos = (self.hellos.0.saturating_add(1), now + Duration::from_millis(gap_ms));
         self.unanswered_since = self.unanswered_since.min(now);
-        Some(Packet::Hello(self.label(now)))
+        Some(self.label(now))
     }
 
     /// When the lane's next part is due, and the place of its vote.

@@ -19,6 +19,8 @@ pub const MAX_NAMED: usize = 24;
 pub const MAX_RECEIPTS: usize = 128;
 /// Makes a hello as long as the longest welcome.
 const HELLO_PADDING: [u8; 16 + 8 * MAX_NAMED] = [0; _];
+/// With its two first bytes and its label.
+pub const HELLO_LEN: usize = 2 + 24 + HELLO_PADDING.len();
 
 /// The start of a member's key.
 pub type ShortKey = [u8; 8];
@@ -38,6 +40,14 @@ pub struct Label {
     pub session: Session,
     /// The sender's clock in nanoseconds. It rises with each packet.
     pub stamp: u64,
+}
+
+impl Label {
+    /// Puts a [token](super::whereabouts::Tokens) on the ticket, or takes it off. A hello's receiver reads only the run.
+    pub fn masked(mut self, token: u64) -> Label {
+        self.session.ticket ^= token;
+        self
+    }
 }
 
 /// A receiver's answer to a hello, or to a part of a session that it does not have.

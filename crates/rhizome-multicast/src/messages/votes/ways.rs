@@ -8,18 +8,17 @@
 //! - A relay is public, has a link with the packet's sender or its addressee, and cannot read the packet.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::net::SocketAddr;
 
 use rhizome_link::{Addresses, Budget, DirectHead, Dropped, PeerId, Route, Sending, Time};
 use rhizome_overlay::{PublicKey, Standing};
 
-use super::packet::{MAX_NAMED, Packet, ShortKey};
+use super::packet::{HELLO_LEN, Label, MAX_NAMED, Packet, ShortKey};
+use super::whereabouts::{Tokens, Whereabouts};
 use crate::config::Config;
 use crate::messages::Messages;
 use crate::neighbourhood::Neighbourhood;
 
-/// For how long the address that a member's packet came from is used. NATs keep a mapping longer.
-const HEARD_FOR: Duration = Duration::from_secs(20);
 /// The most datagrams that wait for the socket. More are dropped, as the network might have.
 const MAX_QUEUED: usize = 4096;
 /// By how many ways through relays each hello seeks a member: all of those between two with two sentries each.
@@ -75,6 +74,12 @@ impl Surroundings<'_> {
         std::array::from_fn(|i| self.config.roster.member(peer).key.0[i])
     }
 
+    /// A relay's packet with a datagram in it.
+    fn wrap(&self, other: Option<PeerId>, datagram: &[u8]) -> Vec<u8> {
+        let other = other.map(|other| self.config.roster.member(other).key.0);
+        Packet::Relay { other, datagram }.to_vec()
+    }
+
     fn link(&self, peer: PeerId) -> Option<Route> {
         let path = self.around.neighbours.get(self.around.neighbours.slot_of(peer)?)?.link.path;
         Some(Route { remote: path.address, local: path.source })
@@ -88,10 +93,19 @@ pub enum Way {
     Through(PeerId, Option<PeerId>),
 }
 
+/// What a packet is, which decides where it may go.
+#[derive(Clone, Copy)]
+pub enum Cargo<'a> {
+    Hello(Label),
+    /// A welcome or receipts, which may go to the source of what they answer.
+    Answer(&'a [u8]),
+    /// Anything else, which needs a proven address.
+    Other(&'a [u8]),
+}
+
 /// What is known of a member as the other end of a hop.
 struct Hop {
-    /// Where its newest packet came from, and when.
-    heard: Option<(Route, Time)>,
+    whereabouts: Whereabouts,
     /// Whom it says that it relays to.
     neighbours: Vec<ShortKey>,
     /// How many ways to it have been tried.
@@ -105,7 +119,7 @@ struct Hop {
 impl Default for Hop {
     fn default() -> Hop {
         Hop {
-            heard: None,
+            whereabouts: Whereabouts::default(),
             neighbours: Vec::new(),
             turn: 0,
             relayed: Budget::per_second(64, 256),
@@ -115,23 +129,43 @@ impl Default for Hop {
 }
 
 pub struct Ways {
+    tokens: Tokens,
     hops: BTreeMap<PeerId, Hop>,
     /// For the members that have used up their own rations.
     relayed: Budget,
     outbox: VecDeque<(Sending, Vec<u8>)>,
 }
 
-impl Default for Ways {
-    fn default() -> Ways {
-        let relayed = Budget::per_second(4096, 4096);
-        Ways { hops: BTreeMap::new(), relayed, outbox: VecDeque::new() }
-    }
-}
-
 impl Ways {
-    /// Records the source of a packet that is no replay.
-    pub fn record_source(&mut self, now: Time, from: PeerId, route: Route) {
-        self.hops.entry(from).or_default().heard = Some((route, now));
+    /// `secret` must be fresh.
+    pub fn new(secret: [u8; 32]) -> Ways {
+        let relayed = Budget::per_second(4096, 4096);
+        Ways { tokens: Tokens(secret), hops: BTreeMap::new(), relayed, outbox: VecDeque::new() }
+    }
+
+    /// Records the source of a packet of `len` bytes that is no replay.
+    pub fn record_source(&mut self, now: Time, from: PeerId, route: Route, len: usize) {
+        self.whereabouts(from).record_source(now, route, len);
+    }
+
+    /// Takes in the label of a welcome that has come straight, from a member whose `ticket` this node has. A token
+    /// in it proves an address. Returns the label without the token.
+    pub fn redeem(
+        &mut self,
+        now: Time,
+        (from, ticket): (PeerId, u64),
+        label: Label,
+        node: &Surroundings<'_>,
+    ) -> Label {
+        let listed = (node.locate)(from).iter().map(Route::from);
+        for route in self.whereabouts(from).routes().chain(listed) {
+            let plain = label.masked(self.tokens.of(from, route.remote, label.stamp));
+            if [ticket, 0].contains(&plain.session.ticket) {
+                self.whereabouts(from).record_proof(now, route, Time::from_nanos(label.stamp));
+                return plain;
+            }
+        }
+        label
     }
 
     pub fn record_neighbours(&mut self, of: PeerId, neighbours: Vec<ShortKey>) {
@@ -144,29 +178,35 @@ impl Ways {
         &mut self,
         now: Time,
         (to, way): (PeerId, Way),
-        packet: &[u8],
+        cargo: Cargo<'_>,
         node: &mut Surroundings<'_>,
     ) {
-        match way {
-            Way::Straight => self.send_straight(now, to, packet, node),
-            Way::Through(first, second) => {
-                if let Some(datagram) = node.messages.seal(to, packet, node.config) {
-                    self.send_relayed(now, (first, second), &datagram, node);
-                }
-            }
-        }
+        let Way::Through(first, second) = way else {
+            return self.send_straight(now, to, cargo, node);
+        };
+        let packet = match cargo {
+            Cargo::Hello(label) => &Packet::Hello(label).to_vec(),
+            Cargo::Answer(packet) | Cargo::Other(packet) => packet,
+        };
+        let Some(datagram) = node.messages.seal(to, packet, node.config) else { return };
+        let wrapped = &node.wrap(second, &datagram);
+        let cargo = match cargo {
+            Cargo::Answer(_) => Cargo::Answer(wrapped),
+            Cargo::Hello(_) | Cargo::Other(_) => Cargo::Other(wrapped),
+        };
+        self.send_straight(now, first, cargo, node);
     }
 
     /// Sends a hello to a member's listed addresses, and by the next few ways through relays.
-    pub fn seek(&mut self, now: Time, to: PeerId, hello: &[u8], node: &mut Surroundings<'_>) {
-        let (key, me) = (node.short_key(to), node.around.me);
+    pub fn seek(&mut self, now: Time, to: PeerId, label: Label, node: &mut Surroundings<'_>) {
+        let (key, me, hello) = (node.short_key(to), node.around.me, Cargo::Hello(label));
         let claims = self.hops.iter().filter(|(_, hop)| hop.neighbours.contains(&key));
         let relays = Vec::from_iter(claims.map(|(&id, _)| id).filter(|&id| node.is_public(id)));
         let sentries = Vec::from_iter(node.neighbours().filter(|&id| node.is_public(id)));
 
         self.send_straight(now, to, hello, node);
         // From now on the listed addresses are tried, until the member is heard again.
-        self.hops.entry(to).or_default().heard = None;
+        self.whereabouts(to).record_silence();
         for attempt in 0..RELAYS_TRIED {
             let turn = &mut self.hops.entry(to).or_default().turn;
             *turn = turn.wrapping_add(1);
@@ -200,7 +240,7 @@ impl Ways {
     ) -> Result<(), Dropped> {
         let (sender, addressee) = (node.find(head.from)?, node.find(head.to)?);
         let is_for_neighbour = from == sender && node.link(sender).is_some();
-        let next = match other {
+        let (next, other) = match other {
             _ if !node.is_public(node.around.me) => return Err(Dropped::Stranger),
             _ if is_for_neighbour => (other.unwrap_or(addressee), None),
             None if node.link(addressee).is_some() => (addressee, (from != sender).then_some(from)),
@@ -215,7 +255,7 @@ impl Ways {
         if !own.take(now) && !self.relayed.take(now) {
             return Err(Dropped::Overload);
         }
-        self.send_relayed(now, next, datagram, node);
+        self.send_straight(now, next, Cargo::Other(&node.wrap(other, datagram)), node);
         Ok(())
     }
 
@@ -227,33 +267,66 @@ impl Ways {
         self.outbox.pop_front()
     }
 
-    fn send_relayed(
-        &mut self,
-        now: Time,
-        (to, other): (PeerId, Option<PeerId>),
-        datagram: &[u8],
-        node: &mut Surroundings<'_>,
-    ) {
-        let other = other.map(|other| node.config.roster.member(other).key.0);
-        self.send_straight(now, to, &Packet::Relay { other, datagram }.to_vec(), node);
+    fn whereabouts(&mut self, of: PeerId) -> &mut Whereabouts {
+        &mut self.hops.entry(of).or_default().whereabouts
     }
 
-    fn send_straight(&mut self, now: Time, to: PeerId, packet: &[u8], node: &mut Surroundings<'_>) {
+    fn send_straight(
+        &mut self,
+        now: Time,
+        to: PeerId,
+        cargo: Cargo<'_>,
+        node: &mut Surroundings<'_>,
+    ) {
         if node.needs_relay(to) || to == node.around.me || self.outbox.len() >= MAX_QUEUED {
             return;
         }
-        let Some(datagram) = node.messages.seal(to, packet, node.config) else { return };
-        let heard = self.hops.get(&to).and_then(|hop| hop.heard);
-        let heard = heard.filter(|&(_, at)| now - at < HEARD_FOR).map(|(route, _)| route);
-        if let Some(route) = node.link(to).or(heard) {
-            self.outbox.push_back((Sending::single(route, datagram.len()), datagram));
-        } else {
-            // The kernel charges the socket for 3 s for each datagram to a dead host of its own subnet.
-            for route in node.messages.routes(now, to, (node.locate)(to)) {
-                let sending =
-                    Sending { is_expendable: true, ..Sending::single(route, datagram.len()) };
-                self.outbox.push_back((sending, datagram.clone()));
+        let whereabouts = self.whereabouts(to);
+        if let Some(route) = node.link(to) {
+            whereabouts.record_proof(now, route, now);
+            self.queue(now, (to, route.remote), cargo, node);
+        } else if let Cargo::Hello(_) = cargo {
+            for address in whereabouts.take_hello(now, (node.locate)(to), HELLO_LEN) {
+                self.queue(now, (to, address), cargo, node);
             }
+        } else if let Cargo::Answer(packet) = cargo
+            && let Some(source) = whereabouts.take_credit(packet.len())
+        {
+            self.queue(now, (to, source), cargo, node);
+        } else {
+            let needs_challenge = whereabouts.take_challenge(now, || (node.locate)(to));
+            if let Some(address) = whereabouts.proven() {
+                self.queue(now, (to, address), cargo, node);
+            }
+            if needs_challenge {
+                let of_no_session = Label { stamp: now.as_nanos(), ..Label::default() };
+                self.send_straight(now, to, Cargo::Hello(of_no_session), node);
+            }
+        }
+    }
+
+    fn queue(
+        &mut self,
+        now: Time,
+        (to, address): (PeerId, SocketAddr),
+        cargo: Cargo<'_>,
+        node: &mut Surroundings<'_>,
+    ) {
+        let packet = match cargo {
+            Cargo::Hello(label) => {
+                &Packet::Hello(label.masked(self.tokens.of(to, address, label.stamp))).to_vec()
+            }
+            Cargo::Answer(packet) | Cargo::Other(packet) => packet,
+        };
+        let Some(datagram) = node.messages.seal(to, packet, node.config) else { return };
+        let whereabouts = self.whereabouts(to);
+        let known = whereabouts.routes().find(|route| route.remote == address);
+        if let Some(route) = node.link(to).or(known.filter(|_| whereabouts.is_heard(now))) {
+            self.outbox.push_back((Sending::single(route, datagram.len()), datagram));
+        } else if let Some(route) = node.messages.routes(now, to, address.into()).next() {
+            // The kernel charges the socket for 3 s for each datagram to a dead host of its own subnet.
+            let sending = Sending { is_expendable: true, ..Sending::single(route, datagram.len()) };
+            self.outbox.push_back((sending, datagram));
         }
     }
 }

@@ -1,4 +1,5 @@
 mod net;
+mod third_parties;
 
 use rhizome_overlay::{Identity, Member, Roster, Schedule};
 

@@ -1,6 +1,6 @@
 //! A few members' votes on a network with delay, loss and closed NATs, in steps of a millisecond.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use rand::rngs::StdRng;
@@ -28,6 +28,8 @@ pub struct Node {
     pub opened: Option<BTreeSet<usize>>,
     /// It withholds any longer datagram.
     pub longest_sent: usize,
+    /// The members whose names it resolves to another node's address.
+    pub misled: BTreeMap<PeerId, usize>,
 }
 
 /// A sender, an addressee and a datagram.
@@ -53,8 +55,11 @@ fn address(node: usize) -> SocketAddr {
 
 impl Node {
     pub fn with<T>(&mut self, call: impl FnOnce(&mut Votes, &mut Surroundings<'_>) -> T) -> T {
-        let Node { config, around, messages, votes, .. } = self;
-        let locate = &|peer| config.roster.member(peer).address.literal();
+        let Node { config, around, messages, votes, misled, .. } = self;
+        let locate = &|peer| match misled.get(&peer) {
+            Some(&other) => address(other).into(),
+            None => config.roster.member(peer).address.literal(),
+        };
         call(votes, &mut Surroundings { config, around, messages, locate })
     }
 }
@@ -83,6 +88,7 @@ impl Net {
             got: Vec::new(),
             opened: None,
             longest_sent: usize::MAX,
+            misled: BTreeMap::new(),
         };
         Net {
             nodes: roster.ids().map(node).collect(),
