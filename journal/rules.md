@@ -26,7 +26,7 @@ A block of 8 MiB has about 205 source generations.
 | N10 | A neighbour that timed out, or dates from before a restart, is *lost* for 10 minutes. Each round probes the lost that would get a slot, and for ever the *absent* that would win one by lot: those that have not answered since the start or their last timeout. Nobody else is dialled in the first 200 ms after the loss. | partitions heal; [survey] |
 | N11 | If most neighbours have been silent for 300 ms, they count as gone at once, and newcomers take their slots. | `on-time` after a partition |
 | N12 | After 2 s with no route to any expected producer, a node urgently dials one member in each round that claims a route. | `on-time` on an island; [neighbours] |
-| N13 | Below 11 links, or after 4.2 s without a live block, each round also probes 12 *witnesses*, drawn by stake. If in two such blockless rounds in a row half of them, and at least 3, got a block in the last 3 s, the node shuns its neighbour of least stake, or of equals the lowest lot. It urgently dials 2 of those witnesses that have more stake, and counts as needy while it keeps one. Not so under N12, below 4 links, or while its downlink is full. | [eclipse], [survey], [slow-nodes] |
+| N13 | Below 11 links, or after 4.2 s without a live block, each round also probes 12 *witnesses*, drawn by stake. If in two such blockless rounds in a row half of them, and at least 3, got a block in the last 3 s, the node shuns its neighbour of least stake, or of equals the lowest lot. It urgently dials 2 of those witnesses that have more stake, and counts as needy while it keeps one. Not so under N12, below 4 links, while its downlink is full, or within 4.2 s of a shortage of CPU. | [eclipse], [survey], [slow-nodes] |
 | N14 | A pin has a slot of its own and is probed every 500 ms while down. Only a cut-off ends it. A follower is served last. Only a block that the host has asked for by hash is taken from it, after 2 s or when no member is linked. | [pins] |
 
 ## T. Trees
@@ -108,7 +108,7 @@ A block of 8 MiB has about 205 source generations.
 | V6 | A peer's *penalty* is its *debt* (V7, V8) and its *abuse* (V9). No peer is scored for a block that is disputed, spoilt by its producer, or over half a horizon from the position. | `fair`; [trust] |
 | V7 | A *strike* sets the debt to 400. That halves every 16 s for each strike so far, up to 64 s. At most half of the neighbours have a debt count as 100 or more, first those that never served. While 1 to so many owe that much, a neighbour that has never served counts as just under 100. No debt ends a link. | `recovers`; [ledger] |
 | V8 | A relay gets a strike for one requested source generation that it reports with its manifest and does not send, while for a short time (R5, R7) it sends no piece, states no backlog, and its link has no outages. A first hop gets one if most of its generations, and 2, were stuck (P7) and it passed on under an eighth. Any other timeout is *lateness*, unless this relay's own timers were over 60 ms late in that block. A *round* has at least 6 generations and 200 ms, and lasts until the neighbour is heard. Its late share, up to a half, moves the neighbour's mean a quarter of the way. It is a strike if both exceed the median neighbour's mean by a quarter. | withholders; [ledger], [blame] |
-| V9 | Abuse is judged 1.25 s after a live block became known, and a block without any takes 30 % off. Never answering a header adds 300. Taking 70 % of a block from this node, or 15 % more than the peer admits to having, adds 200. Any share is allowed where stakes differ and the block takes the uplink under 150 ms. Over 16 malformed frames and one a second, or 8,000 useless ones beyond the useful and 200 a second, set it to 600. So many malformed ones also *mute* the peer: its headers and manifests go unread for 16 s. | gluttons, flooders; [fewer-mechanisms] |
+| V9 | Abuse is judged 1.25 s after a live block became known, and a block without any takes 30 % off. Never answering a header adds 300, at most once in 1.5 s. Taking 70 % of a block from this node, or 15 % more than the peer admits to having, adds 200. Neither counts if the link *lagged* during the block: beyond its least round trip, of at most 400 ms, its newest echo was 500 ms old or its queues 150 ms long. Any share is allowed where stakes differ and the block takes the uplink under 150 ms. Over 16 malformed frames and one a second, or 8,000 useless ones beyond the useful and 200 a second, set it to 600. So many malformed ones also *mute* the peer: its headers and manifests go unread for 16 s. | gluttons, flooders; [fewer-mechanisms] |
 | V10 | At a penalty of 100 a peer is a *suspect*, which leaves all trees and whose reports are doubted. At an abuse of 600 it is *shunned*, if anyone could replace it, and returns with 300. Conduct in blocks shuns at most 2 in 1.5 s. Below 10 links, no member that has ceased to answer replaces one that does. Shunning lasts 180 s, or 2 s if the peer was silent, and doubles up to 5 times if the peer soon offends again. | [eclipse] |
 
 ## K. Keeping and catching up

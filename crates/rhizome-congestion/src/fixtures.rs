@@ -17,6 +17,7 @@ pub fn link(now: Time, rtt_ms: u64) -> LinkStats {
         loss_out: 0.0,
         loss_in: 0.0,
         last_heard: now,
+        echoed: now,
         grant: None,
         outward: Default::default(),
         inward: Default::default(),

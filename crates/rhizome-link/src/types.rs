@@ -85,6 +85,8 @@ pub struct LinkStats {
     pub loss_in: f32,
     /// When the last authentic packet arrived.
     pub last_heard: Time,
+    /// When the newest packet that the peer has echoed left here. Unlike the round trips, this shows a wait at either end at once.
+    pub echoed: Time,
     /// The most that the peer wants us to send. See [`Endpoint::set_grant`].
     ///
     /// [`Endpoint::set_grant`]: crate::Endpoint::set_grant

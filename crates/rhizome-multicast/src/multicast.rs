@@ -27,7 +27,7 @@ use crate::sampler::Sampler;
 use crate::score::Scores;
 use crate::slot::{Sender, Slot};
 use crate::tick::{self, Tick};
-use crate::time::{LONGEST_STALL, ON_TIME, TIMER_SLACK, Timer};
+use crate::time::{LONGEST_STALL, MAX_TURN, ON_TIME, TIMER_SLACK, Timer};
 use crate::transfer::{Link, Stage, Transfer};
 use crate::transfers::Transfers;
 use crate::uplink::{Outgoing, Queued, Transmit, Uplink, Urgency};
@@ -126,6 +126,9 @@ impl<B: Backend> Multicast<B> {
     pub fn begin_turn(&mut self, now: Time) {
         let late = now - self.out.timers.next().max(self.tick.next());
         self.around.congestion.record_stall(now, late);
+        if late >= LONGEST_STALL || (late >= MAX_TURN && self.around.congestion.is_starved(now)) {
+            self.overlay.record_shortage(now);
+        }
         if late > TIMER_SLACK {
             let stall = (late - TIMER_SLACK).min(LONGEST_STALL);
             self.transfers.iter_mut().for_each(|transfer| transfer.record_stall(stall));

@@ -144,7 +144,7 @@ impl Neighbourhood {
     /// Takes in the links' latest estimates. Returns how many rates congestion control has cut as a
     /// result.
     pub fn refresh(&mut self, now: Time, stats: impl Fn(PeerId) -> Option<LinkStats>) -> u64 {
-        self.neighbours.refresh(stats);
+        self.neighbours.refresh(now, stats);
         let links = self.neighbours.iter().map(|(slot, neighbour)| (slot, neighbour.link));
         let cuts = self.congestion.update(now, &links.collect());
         for (quantity, slot, decision) in self.congestion.take_decisions() {

@@ -22,6 +22,11 @@ use rhizome_congestion::{CalmLoss, LinkRates, Reordering};
 /// delay that is added to the age has the same cap, because a neighbour can feign a long round
 /// trip.
 const MAX_AGE: Duration = Duration::from_millis(200);
+/// A link *lags* while its newest echo is this much older than its path explains. Packets then wait at one end or the
+/// other, as in the socket of a node that is short of CPU.
+const LAG: Duration = Duration::from_millis(500);
+/// It also lags while queues add this much to its round trip. That is slower to show, but loss has no part in it.
+const LONG_QUEUE: Duration = Duration::from_millis(150);
 /// Until this long after a neighbour has left, its pieces may still be on their way.
 const DRAIN_TIME: Duration = Duration::from_millis(500);
 /// How many of a sender's questions other than polls are answered in a second. A survey stays just below that.
@@ -51,6 +56,8 @@ pub struct Neighbour {
     pub run_ends_at: Time,
     /// When the link was last seen to have had an outage.
     outage_at: Option<Time>,
+    /// When the link was last seen to [lag](LAG).
+    lagged_at: Option<Time>,
     /// The packet number that ends that run.
     run_last: u64,
     order: Reordering,
@@ -106,6 +113,17 @@ impl Neighbour {
     /// out.
     pub fn is_silent(&self, now: Time) -> bool {
         now - self.link.last_heard > SILENT_AFTER
+    }
+
+    /// Whether the link has [lagged](LAG) at any time from `since` until `now`.
+    pub fn has_lagged(&self, now: Time, since: Time) -> bool {
+        self.lags(now) || self.lagged_at >= Some(since)
+    }
+
+    fn lags(&self, now: Time) -> bool {
+        // A wait that lasts raises the least round trip too.
+        let path = 2 * self.one_way().min(MAX_AGE);
+        now - self.link.echoed.max(self.joined_at) > path + LAG || self.link.rtt > path + LONG_QUEUE
     }
 
     /// Whether at this time the link was so old that any which it displaced had drained.
@@ -234,6 +252,7 @@ impl Neighbours {
             backlog: Duration::ZERO,
             run_ends_at: Time::ZERO,
             outage_at: None,
+            lagged_at: None,
             run_last: 0,
             order: Reordering::default(),
             calm: CalmLoss::default(),
@@ -258,10 +277,13 @@ impl Neighbours {
     }
 
     /// Copies the links' estimates, which are read far more often than they change.
-    pub fn refresh(&mut self, stats: impl Fn(PeerId) -> Option<LinkStats>) {
+    pub fn refresh(&mut self, now: Time, stats: impl Fn(PeerId) -> Option<LinkStats>) {
         for neighbour in self.slots.values_mut() {
             neighbour.link = stats(neighbour.id).unwrap_or(neighbour.link);
             neighbour.calm.update(neighbour.link.outward);
+            if neighbour.lags(now) {
+                neighbour.lagged_at = Some(now);
+            }
         }
     }
 

@@ -86,6 +86,8 @@ struct Score {
     /// How many malformed frames cost no penalty, because an honest peer sends a few now and then.
     malformed: Budget,
     muted_until: Time,
+    /// Until then, more unanswered headers are the same offence. One hitch delays the answers to many blocks of a fast chain.
+    deaf_until: Time,
     /// A leaky bucket for useless frames, kept as the time at which it is empty. Each useless frame
     /// adds [`USELESS_INTERVAL`], and each useful one takes that off.
     useless_until: Time,
@@ -101,6 +103,7 @@ impl Default for Score {
             is_cut_off: false,
             malformed: Budget::per_second(1, MALFORMED),
             muted_until: Time::ZERO,
+            deaf_until: Time::ZERO,
             useless_until: Time::ZERO,
         }
     }
@@ -192,7 +195,11 @@ impl Scores {
             }
             Observation::Behaved => penalty * 0.7,
             Observation::Greedy => penalty + USELESS_MS / 3.0,
-            Observation::Deaf => penalty + USELESS_MS / 2.0,
+            Observation::Deaf if now < score.deaf_until => penalty,
+            Observation::Deaf => {
+                score.deaf_until = now + ON_TIME;
+                penalty + USELESS_MS / 2.0
+            }
             Observation::Lag(ms) => {
                 score.lag = ms;
                 penalty
@@ -307,6 +314,13 @@ mod tests {
         assert_eq!(fate(Observation::Malformed), (None, None));
         assert_eq!(fate(Observation::Greedy), (Some(1), Some(3)));
         assert_eq!(fate(Observation::Deaf), (Some(1), Some(2)));
+    }
+
+    #[test]
+    fn the_headers_that_one_hitch_leaves_unanswered_are_one_offence() {
+        let mut scores = Scores::default();
+        let is_replaced = |&ms: &u64| scores.observe(at(ms), peer(0), Observation::Deaf);
+        assert_eq!((0..5000).step_by(100).find(is_replaced), Some(1500));
     }
 
     #[test]

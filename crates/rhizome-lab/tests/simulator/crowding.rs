@@ -1,5 +1,7 @@
 //! When all are slow, nobody is to blame. See `journal/blame.md`.
 
+use rhizome_lab::check;
+use rhizome_lab::report::Verdict;
 use rhizome_lab::sim::Arithmetic;
 
 use crate::{assert_no_complaint, on_seeds_up_to, play, scenario};
@@ -16,5 +18,30 @@ fn among_slow_relays_no_neighbour_is_replaced_and_the_producer_sends_little_twic
         let (seed, replaced) = (scenario.seed, counters["expelled"]);
         (replaced > 0 || copies > 1.5)
             .then(|| format!("seed {seed}: {replaced} were replaced, and {copies:.2} copies sent"))
+    });
+}
+
+/// The node's socket backs up for longer than a header may go unanswered, and for less than ends a link.
+#[test]
+fn a_spell_of_too_little_cpu_gets_no_node_replaced() {
+    let starved = scenario(
+        r#"
+        nodes = 14
+        blocks = 200
+        block_sizes = [9, 3000, 40000, 200000, 1200000]
+        block_intervals_s = [0.1]
+        links.loss = 0.05
+        fault = [
+            { do = "kill", nodes = "node:13", at_s = 0 },
+            { do = "starve", nodes = "node:12", cores = 0.01, at_s = 4, for_s = 5 },
+        ]
+        "#,
+    );
+    assert_no_complaint(on_seeds_up_to(3, starved), |scenario| {
+        let run = play(scenario, Arithmetic::Hollow, 1);
+        let (seed, replaced) = (scenario.seed, run.counters["expelled"]);
+        let arrives = check::judge(run.records).verdict("arrives");
+        (replaced > 0 || arrives != Some(Verdict::Held))
+            .then(|| format!("seed {seed}: {replaced} were replaced, and `arrives` is {arrives:?}"))
     });
 }

@@ -578,7 +578,12 @@ impl<B: Backend> Transfer<B> {
             } else {
                 Observation::Behaved
             };
-            observations.push((neighbour.id, conduct));
+            // Over a link that lags, an honest peer's answers come late and it asks twice, whichever end is slow.
+            // Feigning that gains a peer nothing over keeping silent.
+            let is_abuse = matches!(conduct, Observation::Deaf | Observation::Greedy);
+            if !(is_abuse && neighbour.has_lagged(now, self.assembly.opened_at())) {
+                observations.push((neighbour.id, conduct));
+            }
             observations.extend(lags.get(slot).map(|&ms| (neighbour.id, Observation::Lag(ms))));
         }
         Some(observations)

@@ -5,7 +5,7 @@ use rand::rngs::{SmallRng, StdRng};
 use rhizome_codec::{
     Claim, Coefficients, Combination, Commitments, Source, Trapdoor, Verdict, payload_len, verify,
 };
-use rhizome_link::Pacer;
+use rhizome_link::{LinkStats, Pacer};
 use rhizome_overlay::Role;
 use rhizome_wire::header::{Header, SignedHeader};
 use rhizome_wire::manifest::Manifest;
@@ -595,6 +595,21 @@ fn a_peer_that_ignores_a_block_is_deaf_only_if_its_link_is_alive() {
     node.around.refresh(later, |id| (id == peer(NEAR)).then(|| link(later, RTTS_MS[NEAR])));
     let conduct = node.transfer.poll_conduct(later, &node.around).unwrap();
     assert_eq!(conduct, [(peer(PARENT), Observation::Late), (peer(NEAR), Observation::Deaf)]);
+}
+
+#[test]
+fn a_peer_is_not_deaf_to_a_block_during_which_its_link_lagged() {
+    let (during, later) = (at(BORN_MS) + DEADLINE, at(BORN_MS) + DEADLINE * 2);
+    let sound = |now| link(now, RTTS_MS[NEAR]);
+    let unechoed = LinkStats { echoed: at(BORN_MS), ..sound(during) };
+    let queued = LinkStats { rtt: Duration::from_millis(400), ..sound(during) };
+    for lagging in [unechoed, queued, link(during, 1000)] {
+        let mut node = Node::live();
+        node.around.refresh(during, |id| (id == peer(NEAR)).then_some(lagging));
+        node.around.refresh(later, |id| (id == peer(NEAR)).then(|| sound(later)));
+        let conduct = node.transfer.poll_conduct(later, &node.around).unwrap();
+        assert_eq!(conduct, [(peer(PARENT), Observation::Late)]);
+    }
 }
 
 #[test]

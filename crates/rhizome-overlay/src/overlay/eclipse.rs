@@ -9,9 +9,15 @@ use tracing::warn;
 
 use super::admission::NEEDY_SLOTS;
 use super::neighbours::HEALTHY_DEGREE;
+use super::survey::STARVED_AFTER;
 use super::{DialReason, Overlay};
 
 impl Overlay {
+    /// Says that the node is short of CPU, so it would be late with blocks among any neighbours.
+    pub fn record_shortage(&mut self, now: Time) {
+        self.short_of_cpu_until = now + STARVED_AFTER;
+    }
+
     /// Drops the neighbour with the least stake, or of equals the one with the lowest lot, and dials richer members.
     pub(super) fn escape_eclipse(&mut self, now: Time) {
         warn!("other members receive blocks and this node does not: replacing a neighbour");

@@ -132,6 +132,21 @@ fn a_node_with_only_false_neighbours_learns_from_strangers_that_blocks_flow() {
 }
 
 #[test]
+fn a_node_that_is_short_of_cpu_blames_no_neighbour_for_its_lack_of_blocks() {
+    let mut world = after_an_eclipse(0);
+    let before = world.nodes[VICTIM].joined.clone();
+    for _ in 0..5 {
+        bystanders()
+            .for_each(|node| world.act(node, |overlay, now| overlay.record_live_block(now)));
+        world.act(VICTIM, |overlay, now| overlay.record_shortage(now));
+        world.run(ms(2000));
+    }
+    assert_eq!(world.nodes[VICTIM].joined, before);
+    world.run(ms(2200));
+    assert_blocks_end_the_eclipse(world);
+}
+
+#[test]
 fn with_the_default_slots_only_honest_members_join_such_a_node() {
     let mut world = after_an_eclipse(OverlayTuning::default().random);
     let before = world.nodes[VICTIM].joined.clone();
