@@ -10,10 +10,10 @@
 //! - A write changes one slot, and so one sector. It needs one sync, and no rename.
 //! - One bad slot fails the whole file, since it may have held any height.
 
-use std::fs::{File, OpenOptions, TryLockError};
+use std::fs::{File, Metadata, OpenOptions, TryLockError};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::{self, Path};
+use std::path::{self, Path, PathBuf};
 
 use rhizome_mesh::BlockHash;
 
@@ -31,6 +31,8 @@ type Slots = [(u64, BlockHash); SLOTS];
 #[derive(Debug)]
 pub struct SignerRecord {
     file: File,
+    /// Where the next start will look for the file.
+    path: PathBuf,
     network: [u8; 32],
     slots: Slots,
     /// The last write failed, so the disk may lack one of the slots.
@@ -70,8 +72,8 @@ impl SignerRecord {
             }
             file => lock(file?)?,
         };
-        let record = Self::synced(file, network, [(highest_signed, NO_BLOCK); SLOTS])?;
-        File::open(path::absolute(path)?.with_file_name(""))?.sync_all()?;
+        let record = Self::synced((file, path), network, [(highest_signed, NO_BLOCK); SLOTS])?;
+        File::open(record.path.with_file_name(""))?.sync_all()?;
         Ok(record)
     }
 
@@ -83,12 +85,17 @@ impl SignerRecord {
         };
         let mut bytes = Vec::new();
         (&file).take((SLOTS * SLOT_BYTES + 1) as u64).read_to_end(&mut bytes)?;
-        Self::synced(file, network, parse(&bytes, &network).ok_or(RecordError::Lost)?)
+        Self::synced((file, path), network, parse(&bytes, &network).ok_or(RecordError::Lost)?)
     }
 
     /// A signer that was killed may have left its last slot in the system's cache alone.
-    fn synced(file: File, network: [u8; 32], slots: Slots) -> Result<Self, RecordError> {
-        let mut record = Self { file, network, slots, is_unsynced: true };
+    fn synced(
+        (file, path): (File, &Path),
+        network: [u8; 32],
+        slots: Slots,
+    ) -> Result<Self, RecordError> {
+        let mut record =
+            Self { file, path: path::absolute(path)?, network, slots, is_unsynced: true };
         record.sync()?;
         Ok(record)
     }
@@ -117,13 +124,21 @@ impl SignerRecord {
         if self.is_unsynced {
             self.file.write_all_at(&encode(&self.slots, &self.network), 0)?;
             self.file.sync_data()?;
-            // A file that has been deleted or replaced takes writes which no start will find.
-            if self.file.metadata()?.nlink() == 0 {
-                return Err(io::Error::other("the file has been removed or replaced"));
+            // A file that has been deleted, moved or replaced takes writes which no start will find.
+            if !self.is_at_its_path()? {
+                return Err(io::Error::other(
+                    "the file has been removed or replaced; put it back, or restart the signer with a record of all that it has signed",
+                ));
             }
             self.is_unsynced = false;
         }
         Ok(())
+    }
+
+    fn is_at_its_path(&self) -> io::Result<bool> {
+        let identity = |metadata: Metadata| (metadata.dev(), metadata.ino());
+        Ok(self.path.try_exists()?
+            && identity(self.path.metadata()?) == identity(self.file.metadata()?))
     }
 }
 
@@ -198,6 +213,23 @@ mod tests {
             changed[place] ^= 1;
             assert_eq!([parse(&changed, &[1; 32]), parse(&file[..place], &[1; 32])], [None, None]);
         }
+    }
+
+    #[test]
+    fn nothing_is_signed_while_a_copy_has_taken_the_place_of_the_records_folder() {
+        let dir = tempfile::tempdir().unwrap();
+        let [folder, moved] = ["folder", "moved"].map(|name| dir.path().join(name));
+        std::fs::create_dir(&folder).unwrap();
+        let mut record = SignerRecord::create(&folder.join("record"), [1; 32], 0).unwrap();
+        std::fs::rename(&folder, &moved).unwrap();
+        std::fs::create_dir(&folder).unwrap();
+        std::fs::copy(moved.join("record"), folder.join("record")).unwrap();
+        for _ in 0..2 {
+            assert!(matches!(record.note(1, BlockHash::of(b"")), Err(SignError::Unavailable(_))));
+        }
+        std::fs::remove_dir_all(&folder).unwrap();
+        std::fs::rename(moved, folder).unwrap();
+        assert_eq!(record.note(1, BlockHash::of(b"")), Ok(()));
     }
 
     #[test]
