@@ -133,7 +133,8 @@ pub enum PublishError {
     /// The block could not be synced, so it was not sent.
     #[error("cannot store the block, so it was not sent: {0}")]
     Disk(io::Error),
-    /// The disk failed, but may have kept the signed block. If so, the block is sent after a restart.
+    /// The disk failed, but it or a [`Signer`](crate::Signer) may have kept the signature. A block that the disk has
+    /// kept is sent after a restart.
     #[error(
         "cannot tell whether the block is stored, and it may yet be sent: {0}; put the same bytes again"
     )]

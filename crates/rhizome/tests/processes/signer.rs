@@ -320,3 +320,15 @@ fn a_stream_goes_whole_where_a_signer_signs_and_so_a_broken_one_binds_nothing() 
     assert!(!network.nodes[0].path("segments").exists());
     assert_clean(&network, &[1]);
 }
+
+#[test]
+fn a_block_that_the_signer_has_signed_and_the_disk_refuses_is_in_doubt() {
+    let (network, _, home) = started(2, 1);
+    let _signer = home.start("signer", &["1"]);
+    network.spread([1]);
+    let producer = &network.nodes[0];
+    producer.unmount_blocks();
+    producer.put(2, &block(2)).assert_error(503, "in_doubt");
+    producer.mount_blocks();
+    network.spread([2]);
+}
