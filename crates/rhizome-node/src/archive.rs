@@ -23,7 +23,19 @@ impl Node {
 
     /// Gives the node a block that is [wanted](Self::wanted), made by [`Block::from_parts`], or says that the archive
     /// lacks it. The node asks for eight blocks at a time, and waits 2 s for each answer.
+    ///
+    /// A block that is not [sound](Block::is_sound) counts as lacking. That check runs on the caller's thread.
     pub async fn supply(&self, name: BlockName, block: Option<Block>) -> Result<(), Stopped> {
+        let block = block.filter(|block| block.is_sound(&self.roster(), rand::random()));
+        self.supply_sound(name, block).await
+    }
+
+    /// [`supply`](Self::supply), for a block that has been checked.
+    pub(crate) async fn supply_sound(
+        &self,
+        name: BlockName,
+        block: Option<Block>,
+    ) -> Result<(), Stopped> {
         self.ask(move |driver| NodeHost::handle_archived(driver, name, block)).await
     }
 }

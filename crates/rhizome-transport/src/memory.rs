@@ -85,6 +85,8 @@ impl Memory {
         remote.spawn("read", move || {
             for name in names {
                 let archived = config.archive.as_ref().and_then(|archive| archive.load(name));
+                let archived =
+                    archived.filter(|block| block.is_sound(&config.roster, rand::random()));
                 packets.tell(move |driver| {
                     // The block may have been delivered while the archive was searched.
                     let (now, block) = (driver.now(), driver.host.get(name).or(archived));

@@ -4,6 +4,7 @@
 
 mod groups;
 mod restore;
+mod soundness;
 mod types;
 mod unsigned;
 mod verify;

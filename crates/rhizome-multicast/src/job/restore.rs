@@ -10,9 +10,10 @@ use rhizome_wire::header::SignedHeader;
 use rhizome_wire::manifest::Manifest;
 
 use super::groups::CheckedGroups;
+use super::soundness::match_manifests;
 use super::types::{BlockId, Challenge, Opened, Work};
 use crate::backend::Backend;
-use crate::backend::{Claim, Parts, Shape, Share, Verdict};
+use crate::backend::{Parts, Share};
 
 pub struct Restore<B: Backend> {
     pub block: BlockId,
@@ -60,16 +61,9 @@ impl<B: Backend> Restore<B> {
             })?;
             found.push(Restored { generation, opened, chunk });
         }
-        let mut claims = Vec::new();
-        for Restored { generation, opened, chunk } in &found {
-            let commitments = opened.commitments.as_deref()?;
-            let pieces =
-                B::systematic(chunk, Shape::of(self.header.fields().geometry, *generation));
-            claims.extend(pieces.into_iter().map(|piece| Claim { sender: 0, commitments, piece }));
-        }
         let Challenge { generators, seed } = &self.challenge;
-        let verdicts = B::verify(generators.get()?, claims, &mut StdRng::from_seed(*seed));
-        verdicts.iter().all(|verdict| matches!(verdict, Verdict::Valid(_))).then_some(found)
+        let (geometry, rng) = (header.fields().geometry, &mut StdRng::from_seed(*seed));
+        match_manifests(geometry, &found, generators.get()?, rng).then_some(found)
     }
 
     pub(super) fn work(&self) -> Work {

@@ -11,7 +11,6 @@ use axum::response::sse::{Event, KeepAlive};
 use axum::response::{IntoResponse, Sse};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use rhizome_mesh::Ristretto;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::time::timeout;
@@ -21,7 +20,7 @@ use super::connections::Connection;
 use super::error::Refusal;
 use super::upload::{Upload, busy, too_large};
 use super::{Ctx, Parameter};
-use crate::{Block, BlockHash, BlockName, Height, SignedHeader};
+use crate::{Block, BlockHash, BlockName, Height, Roster, SignedHeader};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -81,18 +80,25 @@ pub async fn supply(
     let name = name_of(height, hash)?;
     let Upload { bytes, room: _room } =
         upload.ok_or_else(|| too_large("a block with its proof", max))?;
-    let fault = match context.archive.run(|| parse(bytes)).await? {
+    let block = context.archive.run(move || check(bytes, name, &roster)).await?;
+    let refusal = |fault| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, "bad_block", fault);
+    context.node.supply_sound(name, Some(block.map_err(refusal)?)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// The block in a body, or what is wrong with it.
+fn check(body: Bytes, name: BlockName, roster: &Roster) -> Result<Block, &'static str> {
+    Err(match parse(body) {
         None => "the body must be a block's proof and then its bytes, both undamaged",
         Some(block) if block.name() != name => "this block has another height or hash",
-        Some(block) if !block.header.fields().can_travel(&roster) => {
+        Some(block) if !block.header.fields().can_travel(roster) => {
             "this block is of another network, or larger than the roster allows"
         }
-        block => {
-            context.node.supply(name, block).await?;
-            return Ok(StatusCode::NO_CONTENT);
+        Some(block) if !block.is_sound(roster, rand::random()) => {
+            "the proof has a false signature, or is not of these bytes"
         }
-    };
-    Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, "bad_block", fault))
+        Some(block) => return Ok(block),
+    })
 }
 
 /// `DELETE /v1/archive/{height}`
@@ -114,7 +120,5 @@ pub fn parse(mut body: Bytes) -> Option<Block> {
     let (len, rest) = body.split_first_chunk()?;
     let header = SignedHeader::parse(rest.get(..u32::from_be_bytes(*len) as usize)?).ok()?;
     let bytes = body.split_off(body.len().checked_sub(header.block_len())?);
-    // Offering a false signature would get this node cut off.
-    Block::from_parts(&body, bytes)
-        .filter(|block| block.is_whole() && header.is_signed::<Ristretto>())
+    Block::from_parts(&body, bytes).filter(Block::is_whole)
 }

@@ -1,6 +1,7 @@
 //! Blocks that every node has pruned, from the archive of a host that speaks only HTTP.
 
-use rhizome_node::BlockHash;
+use rhizome_mesh::{Manifest, Ristretto};
+use rhizome_node::{Block, BlockHash, Header, Identity};
 use serde_json::json;
 
 use crate::network::{Answer, Network, Node, block, edit, eventually};
@@ -107,4 +108,44 @@ fn the_node_takes_only_the_very_block_from_an_archive_and_does_without_a_silent_
         node.block(1).assert_error(410, "too_old");
         assert_eq!(node.get("/v1/status").json()["seq"], 5, "nothing is delivered twice");
     }
+}
+
+#[test]
+fn the_node_takes_no_proof_under_which_its_pieces_or_signatures_would_be_false() {
+    let network = with_a_short_window(2);
+    network.spread([1, 2]);
+    let node = &network.nodes[1];
+    let [first, second] = [1, 2].map(|height| {
+        let proof = node.get(&path("blocks/{}/proof", height)).body;
+        Block::from_parts(&proof, block(height).into()).unwrap()
+    });
+
+    // A stranger signs the first block's name, and the second's commitments.
+    let (stranger, fields) = (Identity::from_secret([9; 32]), first.header.fields());
+    let header = Header { producer: stranger.key(), ..fields.clone() }.sign::<Ristretto>(&stranger);
+    let sign_again = |(generation, bytes)| {
+        let manifest = Manifest::parse(&second.header, generation, bytes).unwrap();
+        let commitments = manifest.commitments().to_vec();
+        Manifest::sign::<Ristretto>(&stranger, &header, generation, commitments).bytes().clone()
+    };
+    let manifests = second.manifests.iter().cloned().enumerate().map(sign_again).collect();
+    let of_other_bytes = Block { header, manifests, ..first.clone() };
+
+    let put = |given: &Block| {
+        node.request("PUT", &path("archive/{}", 1), &[], &[given.proof(), block(1)].concat())
+    };
+    for forged in [
+        Block { generators: Default::default(), ..of_other_bytes.clone() },
+        of_other_bytes,
+        Block { header: fields.clone().sign::<Ristretto>(&stranger), ..first.clone() },
+        Block { manifests: second.manifests, ..first.clone() },
+        Block { manifests: first.manifests.iter().rev().cloned().collect(), ..first.clone() },
+        Block { manifests: vec![Default::default(); first.manifests.len()], ..first.clone() },
+        Block { generators: vec![0; 9000].into(), ..first.clone() },
+    ] {
+        put(&forged).assert_error(422, "bad_block");
+    }
+    assert_eq!(put(&first).status, 204);
+    let of_an_early_release = Block { generators: Default::default(), ..first };
+    assert_eq!(put(&of_an_early_release).status, 204);
 }
