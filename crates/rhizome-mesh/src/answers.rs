@@ -2,7 +2,7 @@
 //!
 //! Invariant: each answer is charged to the neighbour that asked, so that questions cannot fill the uplink.
 
-use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
@@ -12,10 +12,10 @@ use rhizome_multicast::transfer::{queue_feedback, ranks_at_rest};
 use rhizome_multicast::transfers::Transfers;
 use rhizome_multicast::uplink::Uplink;
 use rhizome_wire::header::SignedHeader;
-use rhizome_wire::names::{BlockHash, BlockName, Height};
-use rhizome_wire::spans::Spans;
-use rhizome_wire::wire::{Feedback, Frame, Name, Names, NamesRequest, Post};
+use rhizome_wire::names::{BlockHash, Height};
+use rhizome_wire::wire::{Feedback, Frame, Name, Names, NamesRequest, Phase, Post};
 
+use crate::limits::Limits;
 use crate::table::{Entry, Role, Table};
 
 /// Sends a neighbour the headers that are listed for these heights.
@@ -34,64 +34,83 @@ pub fn headers<B: Backend>(
     }
 }
 
-/// Names the blocks that this node has delivered, and those whose names it has `inherited`, highest first.
+/// Names the blocks that this node has delivered or inherited, highest first.
 /// A node that goes by its pins can ask nobody else, so it also hears of a rival that is all that this node has at a height.
 /// That is not named as held, which would be a vote: any client can have a loser fetched.
 pub fn names(
     request: &NamesRequest,
-    (post, closed): (Post, &Spans),
-    inherited: &[BlockName],
+    (post, limits): (Post, &Limits),
     table: &Table,
 ) -> Option<Names> {
-    let holds = table.lists_as_held();
-    let name = |entry: &Entry| Name {
-        height: entry.height(),
-        hash: entry.header.hash(),
+    // A survey of skips asks each witness once, and this one will soon have a say.
+    if post.phase == Phase::Returning && request.wants_proven && !request.is_second_hand {
+        return None;
+    }
+    let listed = |entry: &Entry| {
         // Only a delivered block binds this node to give no receipts below it.
-        previous: if !entry.is_delivered {
+        let previous = if !entry.is_delivered {
             entry.height().below()
         } else if request.is_second_hand {
             table.proven_previous(entry)
         } else {
             table.promised_previous(entry)
-        },
-        is_held: holds(entry),
+        };
+        let (height, hash, is_held) = (entry.height(), entry.header.hash(), entry.is_vote());
+        // Polls list a node's own block before it is stored, and a node that inquires about that height needs its name.
+        (entry.is_delivered || is_held && height == *request.heights.end()).then_some(Name {
+            height,
+            hash,
+            previous,
+            is_held,
+        })
     };
-    let rival = |height| {
+    let rival = |entry: &Entry| {
+        let height = entry.height();
         let hash = table.stored_rival(height).filter(|_| request.is_second_hand)?.hash;
         Some(Name { height, hash, previous: height.below(), is_held: false })
     };
-    let names = table.newest_first().filter_map(|entry| {
-        // Polls list a node's own block before it is stored, and a node that inquires about that height needs its name.
-        let is_named =
-            entry.is_delivered || holds(entry) && entry.height() == *request.heights.end();
-        is_named.then(|| name(entry)).or_else(|| rival(entry.height()))
+    let inherited = table.inherited.newest_first().map(|block| block.header.height());
+    let heights = BTreeSet::from_iter(table.newest_first().map(Entry::height).chain(inherited));
+    let names = heights.into_iter().rev().flat_map(|height| {
+        let own = table.listed(height).and_then(|entry| listed(entry).or_else(|| rival(entry)));
+        names_at(height, own, limits, table)
     });
-    let mut names = names.peekable();
-    let is_among_them =
-        |name: &Name| inherited.last().is_some_and(|last| name.height >= last.height);
-    let mut newest = Vec::from_iter(std::iter::from_fn(|| names.next_if(is_among_them)));
-    for &BlockName { height, hash } in inherited {
-        let name = Name { height, hash, previous: height.below(), is_held: true };
-        match newest.binary_search_by_key(&Reverse(height), |name| Reverse(name.height)) {
-            Ok(index) => newest[index] = Name { previous: newest[index].previous, ..name },
-            Err(index) => newest.insert(index, name),
-        }
-    }
-    let (names, closed) = (newest.into_iter().chain(names), closed.highest_first());
-    let mut page = request.answer((post, table.floor()), closed, names)?;
+    let shut = limits.shut(table);
+    let mut page = request.answer((post, table.floor()), shut.highest_first(), names)?;
     request.add_proven(&mut page, table.proven());
     Some(page)
 }
 
-/// Gives the block for which this node's answers to polls list a height as held.
-pub fn held_at(inherited: &[BlockName], table: &Table) -> impl Fn(Height) -> Option<BlockHash> {
-    let holds = table.lists_as_held();
-    move |height| {
-        let own =
-            table.listed(height).filter(|entry| holds(entry)).map(|entry| entry.header.hash());
-        inherited.iter().find(|name| name.height == height).map(|name| name.hash).or(own)
+/// The blocks here that may have been confirmed at a height, the likeliest first, given the name of the height's `own`.
+fn names_at(height: Height, own: Option<Name>, limits: &Limits, table: &Table) -> Vec<Name> {
+    let is_open = !limits.closed.contains(height);
+    let inherited = table.inherited.at(height).iter().filter(|block| table.offers(block));
+    let name = |hash| Name { height, hash, previous: height.below(), is_held: true };
+    let mut names = Vec::from_iter(inherited.map(|block| name(block.header.hash())));
+    if names.is_empty() || is_open && own.is_some_and(|own| own.is_held) {
+        return Vec::from_iter(own);
     }
+    if is_open || limits.bound_to(height, table).is_some() {
+        names.truncate(1);
+    } else if let Some(own) =
+        own.filter(|own| own.is_held && names.iter().all(|it| it.hash != own.hash))
+    {
+        names.push(name(own.hash));
+    }
+    names[0].previous = own.map_or(height.below(), |own| own.previous);
+    names
+}
+
+/// The block for which this node's answers to polls list a height as held.
+pub fn held_at(height: Height, limits: &Limits, table: &Table) -> Option<BlockHash> {
+    let own = table.listed(height).filter(|entry| entry.is_vote());
+    let own = own.map(|entry| Name {
+        height,
+        hash: entry.header.hash(),
+        previous: height.below(),
+        is_held: true,
+    });
+    names_at(height, own, limits, table).first().map(|name| name.hash)
 }
 
 /// Answers feedback on a block that has no transfer. Returns the block's header if the neighbour

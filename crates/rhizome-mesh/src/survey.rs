@@ -16,7 +16,7 @@ use std::time::Duration;
 use rhizome_link::{Budget, PeerId, Time};
 use rhizome_multicast::neighbours::QUESTIONS;
 use rhizome_multicast::time::LEAST_PAUSE;
-use rhizome_wire::names::Height;
+use rhizome_wire::names::{BlockName, Height};
 use rhizome_wire::spans::{Span, Spans};
 use rhizome_wire::wire::{Name, Names, NamesRequest, Post};
 
@@ -42,6 +42,8 @@ pub(crate) struct Sheet {
     pub closed: Spans,
     /// The names at the heights, and those above whose skips reach into them.
     pub names: BTreeMap<Height, Name>,
+    /// The further blocks that the member holds at heights which it has closed.
+    pub further: Vec<BlockName>,
     /// Heights that the member has pruned with a proof, if the requests asked for those.
     pub proven: Spans,
     /// Each page's heights and floor.
@@ -49,6 +51,13 @@ pub(crate) struct Sheet {
 }
 
 impl Sheet {
+    /// The blocks that the member holds.
+    pub fn held(&self) -> impl Iterator<Item = BlockName> {
+        let held = self.names.values().filter(|name| name.is_held);
+        held.map(|&Name { height, hash, .. }| BlockName { height, hash })
+            .chain(self.further.iter().copied())
+    }
+
     /// The floor as of the pages for these heights. The member may have pruned them before it wrote another page.
     pub fn floor_at(&self, heights: Span) -> Height {
         let overlaps = |page: &Span| page.start() <= heights.end() && heights.start() <= page.end();
@@ -180,7 +189,12 @@ impl Progress {
         sheet.closed.extend(page.closed.iter().cloned());
         sheet.proven.extend(page.proven.iter().cloned());
         sheet.floors.push((page.heights.clone(), page.floor));
-        sheet.names.extend(page.names.iter().map(|&name| (name.height, name)));
+        for names in page.names.chunk_by(|one, next| one.height == next.height) {
+            sheet.names.insert(names[0].height, names[0]);
+            sheet.further.extend(
+                names[1..].iter().map(|&Name { height, hash, .. }| BlockName { height, hash }),
+            );
+        }
         if bottom > lowest {
             let highest = page.names.iter().map(|name| name.height).find(|&height| height <= top);
             self.stride = highest.unwrap_or(top).0.saturating_sub(bottom.0) + 1;

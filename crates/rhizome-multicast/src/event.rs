@@ -133,6 +133,12 @@ pub struct Recovered {
     pub held: Vec<SignedHeader>,
     /// Delivered blocks whose bytes are damaged or missing, to be fetched again.
     pub lost: Vec<SignedHeader>,
+    /// Blocks that this node signed and has not delivered to itself, whose bytes are damaged or missing.
+    pub lost_signed: Vec<SignedHeader>,
+    /// The blocks of [`Event::Inherit`] that are kept, in the order in which they were recorded.
+    pub inherited: Vec<SignedHeader>,
+    /// Those of them whose bytes are damaged or missing.
+    pub lost_inherited: Vec<BlockName>,
     /// The blocks of [`Event::Rival`] that are kept.
     pub rivals: Vec<BlockName>,
     /// The last [`Event::Released`].
@@ -234,6 +240,14 @@ pub enum Event {
     /// delivered already or the log no longer shows whether it has. Once it is durably recorded, or has
     /// failed, call `handle_rival_stored`.
     Rival(Block),
+    /// Other witnesses may have confirmed this block, which matches its signed hash. Store it durably, for
+    /// [`Event::Load`], without delivering it. Then call `handle_inherited`.
+    Inherit {
+        /// The block.
+        block: Block,
+        /// The inherited blocks up to this height are no longer needed.
+        spent: Height,
+    },
     /// Somebody wants a block that may be in the store. Read it, check it and call
     /// `handle_loaded`.
     Load {

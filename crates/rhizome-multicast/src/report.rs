@@ -35,6 +35,12 @@ pub enum NotReady {
         /// How many the node waits for.
         needed: usize,
     },
+    /// Other members hold blocks whose headers the node's judge has put off.
+    #[error("{waiting} of the newest blocks await its judge's verdict")]
+    Verdicts {
+        /// How many such blocks there are.
+        waiting: usize,
+    },
     /// The node knows of no witnesses. A new network has them once over two thirds of their stake run, with one roster.
     #[error(
         "it knows of no epoch yet; over two thirds of the stake must run as nodes, with one roster"
@@ -145,6 +151,9 @@ pub struct EpochStatus {
     pub is_witness: bool,
     /// Whether it has taken office.
     pub is_in_office: bool,
+    /// How many blocks it has yet to store before it takes office. It is 0 until enough witnesses have named theirs.
+    #[serde(default)]
+    pub blocks_to_copy: usize,
     /// Whether this node's roster wishes for other witnesses.
     pub is_changing: bool,
     /// The old and new witnesses that are not known to wish for the same. Only one of those asks them all.

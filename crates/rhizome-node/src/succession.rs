@@ -39,7 +39,7 @@ impl Descent {
 
     /// Whether a line names this epoch's founding, or one that outranks the epoch.
     fn admits(self, line: Genesis) -> bool {
-        line == self.genesis || line.epoch > self.number
+        line.closed() == self.genesis || line.epoch > self.number
     }
 }
 

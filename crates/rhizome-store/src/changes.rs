@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rhizome_mesh::{BlockHash, CutOff, PublicKey};
+use rhizome_mesh::{BlockHash, BlockName, CutOff, PublicKey};
 
 use super::Store;
 use super::group_commit::Staged;
@@ -47,6 +47,10 @@ impl Changes<'_> {
         let with_files = ledger.heights().chain(ledger.unfinished().map(|header| header.height));
         self.released.extend(with_files.filter(|&other| other <= height));
         ledger.pruning(height, last_block).into_iter().for_each(|fact| self.staged.push(fact));
+    }
+
+    pub fn confirmed(&mut self, name: BlockName) {
+        self.staged.ledger().confirmation(name).into_iter().for_each(|fact| self.staged.push(fact));
     }
 
     pub fn cut_off(&mut self, cut_off: &CutOff) {

@@ -30,6 +30,8 @@ pub struct Found {
     pub held: Vec<Header>,
     /// Delivered, with a file that is missing or short.
     pub lost: Vec<Header>,
+    /// Inherited and not delivered, with a file that is missing or short.
+    pub lost_inherited: Vec<BlockName>,
     /// Signed here and not yet delivered, with their bytes if those are intact.
     pub unfinished: Vec<(Header, Bytes)>,
     /// The longest segment of each stream that has broken off.
@@ -57,6 +59,8 @@ pub struct Ledger {
     /// The index of the record in force for each height or key.
     delivered: BTreeMap<u64, u64>,
     rivals: BTreeMap<BlockName, u64>,
+    inherited: BTreeMap<BlockName, u64>,
+    confirmed: BTreeMap<BlockName, u64>,
     /// For each promoted block, the record that delivered it as a rival.
     promoted: BTreeMap<u64, u64>,
     signed: BTreeMap<u64, u64>,
@@ -88,6 +92,8 @@ impl Ledger {
             records: BTreeMap::new(),
             delivered: empty(),
             rivals: BTreeMap::new(),
+            inherited: BTreeMap::new(),
+            confirmed: BTreeMap::new(),
             promoted: empty(),
             signed: empty(),
             retired: empty(),
@@ -127,12 +133,15 @@ impl Ledger {
         let parse = |header: &Header| SignedHeader::parse(&header.signed).ok();
         // The same bytes must be taken back under the same header, so the mesh needs that header.
         let has_bytes = |header: &Header| found.unfinished.iter().any(|(other, _)| other == header);
-        let lost = found.lost.iter().chain(self.unfinished().filter(|header| !has_bytes(header)));
-        let lost = lost.filter_map(parse).collect();
+        let lost_signed = self.unfinished().filter(|header| !has_bytes(header));
+        let lost_signed = lost_signed.filter_map(parse).collect();
         let unfinished = found.unfinished.into_iter();
         Recovered {
             held: found.held.iter().filter_map(parse).collect(),
-            lost,
+            lost: found.lost.iter().filter_map(parse).collect(),
+            lost_signed,
+            inherited: self.all_inherited().filter_map(parse).collect(),
+            lost_inherited: found.lost_inherited,
             rivals: self.rivals.keys().copied().collect(),
             floor: Height(self.floor()),
             unfinished: unfinished
@@ -187,6 +196,21 @@ impl Ledger {
             && header.height > self.floor()
             && self.rivals.len() < MAX_RIVALS
             && header.fits_a_record()
+    }
+
+    /// The facts that make a block inherited, and let go of those up to the height that is `spent`.
+    pub fn inheritance(&self, header: &Header, spent: u64) -> Vec<Fact> {
+        let has_spent = self.inherited.keys().next().is_some_and(|name| name.height.0 <= spent);
+        let is_new = self.inherited(header.name()).is_none()
+            && header.height > self.floor()
+            && header.fits_a_record();
+        let spent = has_spent.then_some(Fact::Disinherited { height: spent });
+        spent.into_iter().chain(is_new.then(|| Fact::Inherited(header.clone()))).collect()
+    }
+
+    /// The fact that a block is confirmed, unless the log has it or has pruned the height.
+    pub fn confirmation(&self, name: BlockName) -> Option<Fact> {
+        (!self.is_confirmed(name) && name.height.0 > self.floor()).then_some(Fact::Confirmed(name))
     }
 
     /// The facts that raise the floor to `height`: a gap for each stretch up to `last_block` that was
@@ -259,6 +283,11 @@ impl Ledger {
                 }
             }
             Fact::Rival(header) => drop(self.rivals.insert(header.name(), record.index)),
+            Fact::Inherited(header) => drop(self.inherited.insert(header.name(), record.index)),
+            Fact::Disinherited { height } => {
+                self.inherited.retain(|name, _| name.height.0 > *height)
+            }
+            Fact::Confirmed(name) => drop(self.confirmed.insert(*name, record.index)),
             Fact::Signed(header) => drop(self.signed.insert(header.height, record.index)),
             Fact::CutOff(cut_off) => drop(self.cut_offs.insert(cut_off.key, record.index)),
             Fact::Lifted { key } => drop(self.cut_offs.remove(key)),
@@ -277,7 +306,9 @@ impl Ledger {
         self.early_gaps.retain(|&(_, to), _| to > record.floor);
         self.promoted.retain(|&height, _| height > record.floor);
         self.signed.retain(|&height, _| height > record.floor);
-        self.rivals.retain(|name, _| name.height > Height(record.floor));
+        for names in [&mut self.rivals, &mut self.inherited, &mut self.confirmed] {
+            names.retain(|name, _| name.height > Height(record.floor));
+        }
         self.records.insert(record.index, record);
     }
 
@@ -296,12 +327,15 @@ impl Ledger {
                     Fact::Rival(header) => {
                         self.rivals.get(&header.name()).or(self.promoted.get(&header.height))
                     }
+                    Fact::Inherited(header) => self.inherited.get(&header.name()),
+                    Fact::Confirmed(name) => self.confirmed.get(name),
                     Fact::Signed(header) => self.signed.get(&header.height),
                     Fact::CutOff(cut_off) => self.cut_offs.get(&cut_off.key),
                     &Fact::Gap { from, to } => self.early_gaps.get(&(from, to)),
                     Fact::Retired => Some(index).filter(|_| !self.retired.is_empty()),
                     Fact::Disputed { .. }
                     | Fact::Pruned { .. }
+                    | Fact::Disinherited { .. }
                     | Fact::Lifted { .. }
                     | Fact::Unknown(_)
                     | Fact::Lost => None,
@@ -324,6 +358,7 @@ impl Ledger {
             Fact::Delivered(header)
             | Fact::Rival(header)
             | Fact::Promoted(header)
+            | Fact::Inherited(header)
             | Fact::Signed(header) => Some(header),
             _ => None,
         }
@@ -336,7 +371,11 @@ impl Ledger {
 
     /// How many records a rewritten log may come to hold while no more are in force than now.
     pub fn most_records(&self) -> usize {
-        let blocks = self.delivered.len() + self.rivals.len() + self.promoted.len();
+        let blocks = self.delivered.len()
+            + self.rivals.len()
+            + self.promoted.len()
+            + self.inherited.len()
+            + self.confirmed.len();
         let others = self.signed.len() + self.cut_offs.len() + self.early_gaps.len();
         let retired = self.retired.len() + usize::from(!self.retired.is_empty());
         self.history as usize + blocks + retired + others + self.highest.len()
@@ -380,6 +419,28 @@ impl Ledger {
     /// The blocks that are kept beside their heights' own, or for heights that have none yet.
     pub fn rivals(&self) -> impl Iterator<Item = &Header> {
         self.rivals.values().filter_map(|index| self.header(index))
+    }
+
+    /// This block, if it is [inherited](Fact::Inherited). It may be delivered too.
+    pub fn inherited(&self, name: BlockName) -> Option<&Header> {
+        self.header(self.inherited.get(&name)?)
+    }
+
+    /// The inherited blocks, in the order of their records.
+    pub fn all_inherited(&self) -> impl Iterator<Item = &Header> {
+        BTreeSet::from_iter(self.inherited.values())
+            .into_iter()
+            .filter_map(|index| self.header(index))
+    }
+
+    /// This block, if it is stored under its hash: a rival, or an inherited one that is not its height's own.
+    pub fn by_hash(&self, name: BlockName) -> Option<&Header> {
+        self.inherited(name).filter(|_| self.find(name).is_none()).or(self.rival(name))
+    }
+
+    /// Whether this producer has seen a block of the window confirmed.
+    pub fn is_confirmed(&self, name: BlockName) -> bool {
+        self.confirmed.contains_key(&name)
     }
 
     /// This block, in whichever way it was delivered.

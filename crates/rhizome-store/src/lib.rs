@@ -5,7 +5,7 @@
 //! deliveries.stopped                  the node stopped cleanly, so the mirror has every record
 //! reserve                             space for rewriting the log on a full disk
 //! blocks/HEIGHT                       a block's bytes and manifests
-//! blocks/HEIGHT-HASH                  the same for a block that was asked for by hash
+//! blocks/HEIGHT-HASH                  the same for a block that was asked for by hash, or inherited
 //! blocks/HEIGHT-HASH.*                an unconfirmed block that is kept beside the window
 //! evidence/PRODUCER-HEIGHT            two conflicting things that one producer signed
 //! neighbours                          whom to dial first
@@ -137,6 +137,7 @@ pub struct Store {
     /// The heights whose files are not known to be [`Condition::Sound`].
     unsound: Mutex<BTreeMap<u64, Condition>>,
     rival_files: Mutex<BTreeSet<BlockName>>,
+    sound_by_hash: Mutex<BTreeSet<BlockName>>,
     segments: Mutex<Segments>,
     /// The heights whose files may need removing once the floor has passed them.
     leftovers: Mutex<BTreeSet<u64>>,
@@ -200,6 +201,7 @@ impl Store {
             ledger: Mutex::new(ledger),
             unsound: Mutex::default(),
             rival_files: Mutex::default(),
+            sound_by_hash: Mutex::default(),
             segments: Mutex::default(),
             leftovers: Mutex::default(),
             log_in_doubt: AtomicBool::new(false),
@@ -247,9 +249,19 @@ impl Store {
             let _ = self.disk.remove(&format!("{BLOCKS}/{name}"));
         }
         self.disk.sync_dir(BLOCKS)?;
-        self.rival_files
-            .lock()
-            .extend(files.iter().filter_map(|(name, _)| rivals::parse_file_name(name)));
+        let by_hash =
+            files.iter().filter_map(|(name, len)| Some((rivals::parse_file_name(name)?, *len)));
+        let by_hash = BTreeMap::from_iter(by_hash);
+        self.rival_files.lock().extend(by_hash.keys());
+        found.lost_inherited = {
+            let ledger = self.ledger();
+            let inherited =
+                ledger.all_inherited().filter_map(|header| ledger.by_hash(header.name()));
+            let is_lost = |header: &&Header| {
+                by_hash.get(&header.name()).is_none_or(|&len| len <= header.size as u64)
+            };
+            inherited.filter(is_lost).map(Header::name).collect()
+        };
         self.remove_spent_rivals();
         let lengths: BTreeMap<u64, u64> =
             files.into_iter().filter_map(|(name, len)| Some((name.parse().ok()?, len))).collect();

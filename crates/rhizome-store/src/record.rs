@@ -49,6 +49,14 @@ pub enum Fact {
     Rival(Header),
     /// A rival has become its height's own block. This is no second delivery.
     Promoted(Header),
+    /// A witness has stored a block that other witnesses may have confirmed. This is no delivery.
+    Inherited(Header),
+    /// The inherited blocks up to this height have left the window.
+    Disinherited {
+        height: u64,
+    },
+    /// This producer has had the receipts that confirm a block.
+    Confirmed(BlockName),
     /// Two blocks have been signed for this height.
     Disputed {
         height: u64,
@@ -140,6 +148,16 @@ impl Record {
             }
             Fact::Rival(header) => put_header(&mut slot, 10, header),
             Fact::Promoted(header) => put_header(&mut slot, 12, header),
+            Fact::Inherited(header) => put_header(&mut slot, 14, header),
+            Fact::Disinherited { height } => {
+                slot.put_u8(15);
+                slot.put_u64_le(*height);
+            }
+            Fact::Confirmed(name) => {
+                slot.put_u8(16);
+                slot.put_u64_le(name.height.0);
+                slot.put_slice(&name.hash.0);
+            }
             Fact::Disputed { height, hashes } => {
                 slot.put_u8(11);
                 slot.put_u64_le(*height);
@@ -194,6 +212,12 @@ impl Record {
             },
             12 => Fact::Promoted(header(body)?),
             13 => Fact::Retired,
+            14 => Fact::Inherited(header(body)?),
+            15 => Fact::Disinherited { height: number(body)? },
+            16 => Fact::Confirmed(BlockName {
+                height: Height(number(body)?),
+                hash: array(body)?.into(),
+            }),
             5 => Fact::Lifted { key: array(body)?.into() },
             // Kind 6 is taken: 0.2.0 wrote it for heights that it called skipped.
             7 => Fact::Pruned { height: number(body)? },
@@ -232,7 +256,7 @@ impl Label {
     const CHECKSUM_KEY: &[u8; 32] = b"rhizome v1 data directory label.";
 
     /// The format that this release writes. It [migrates](super::migration) earlier ones.
-    pub const FORMAT: u32 = 8;
+    pub const FORMAT: u32 = 9;
 
     pub fn new(network: [u8; 32], key: PublicKey) -> Self {
         Self { format: Self::FORMAT, network, key, origin: Origin::Own }

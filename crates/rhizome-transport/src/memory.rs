@@ -215,6 +215,7 @@ impl Host for Memory {
             | FromMesh::Neighbours(_)
             | FromMesh::Skips(_)
             | FromMesh::Epoch(_)
+            | FromMesh::Inherit { .. }
             | FromMesh::Released(_)
             | FromMesh::SetAside { .. }
             | FromMesh::Rates(_) => {}

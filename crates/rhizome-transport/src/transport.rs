@@ -209,6 +209,15 @@ impl<H: Host> Transport<H> {
         }
     }
 
+    /// Whether the transport is [ready](Self::ready), or would be if its judge gave the verdicts that it has put off.
+    pub async fn is_ready_to_judge(&self) -> Result<bool, Stopped> {
+        let readiness = self.ask(|driver| driver.readiness()).await?;
+        Ok(matches!(
+            readiness,
+            Ok(()) | Err(crate::NotReady::Mesh(rhizome_mesh::NotReady::Verdicts { .. }))
+        ))
+    }
+
     /// What the host holds, and how the transport is doing.
     pub async fn status(&self) -> Result<Status, Stopped> {
         self.ask(|driver| Status::of(driver)).await

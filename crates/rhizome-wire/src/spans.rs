@@ -13,6 +13,8 @@ pub type Span = RangeInclusive<Height>;
 
 /// The most spans in a set. The lowest are forgotten first.
 const MAX_SPANS: usize = 1024;
+/// A chain can go on for a while in a gap of more heights.
+const LONG_GAP: u64 = 256;
 
 /// The last height of each span, by its first. No two spans touch.
 #[derive(Clone, Default)]
@@ -134,6 +136,17 @@ pub fn cover(mut spans: Vec<Span>, most: usize) -> Vec<Span> {
         BTreeSet::from_iter(gaps.into_iter().skip(most.saturating_sub(1)).map(|(_, below)| below));
     join(&mut spans, &|low, _| narrow.contains(low.end()));
     spans
+}
+
+/// Like [`cover`], for two spans or more. The first long gap from the chain's `next` height on stays open, however much
+/// wider those beyond it are.
+pub fn cover_around(spans: Vec<Span>, most: usize, next: Height) -> Vec<Span> {
+    let mut far = cover(spans, usize::MAX);
+    let is_long = |pair: &[Span]| *pair[0].start() > next.max(*pair[1].end()).plus(LONG_GAP);
+    let Some(gap) = far.windows(2).rposition(is_long) else { return cover(far, most) };
+    let near = far.split_off(gap + 1);
+    let near = cover(near, most.saturating_sub(far.len()).max(most / 2));
+    [cover(far, most - near.len()), near].concat()
 }
 
 /// The heights at which the members whose lists have them are `enough`. There may be [more](Spans::covering).

@@ -100,8 +100,8 @@ impl BlockRelay {
     ///
     /// The roster should make each validator a producer, under [`Schedule::Any`](rhizome_transport::Schedule::Any).
     /// Give the configuration an [archive](rhizome_transport::Archive), or a validator that has been away
-    /// for longer than the window cannot catch up. Start the engine once the transport is
-    /// [ready](Transport::ready), since a proposal is signed even if there is no neighbour to take it.
+    /// for longer than the window cannot catch up. Start the engine once the relay is
+    /// [ready](Self::ready), since a proposal is signed even if there is no neighbour to take it.
     pub fn start(mut config: TransportConfig) -> Result<(Self, Events), StartError> {
         let views = Arc::new(Mutex::new(Views::default()));
         let judged = Arc::clone(&views);
@@ -109,6 +109,14 @@ impl BlockRelay {
         let (transport, events) = Transport::start(config)?;
         transport.set_position(0);
         Ok((Self { transport, views, runtime: Handle::current() }, events))
+    }
+
+    /// Waits until the transport lacks nothing but the verdicts that only a running engine can give.
+    pub async fn ready(&self) -> Result<(), Stopped> {
+        while !self.transport.is_ready_to_judge().await? {
+            tokio::time::sleep(RETRY_EVERY).await;
+        }
+        Ok(())
     }
 
     /// The transport underneath.

@@ -95,7 +95,7 @@ impl Disk {
                 self.threads[thread] = self.transfer(now, thread, segment.signed.len()) + self.sync;
                 self.finishing.insert(self.threads[thread], request);
             }
-            Write::Deliver(block) | Write::Rival(block) => {
+            Write::Deliver(block) | Write::Rival(block) | Write::Inherit { block, .. } => {
                 let written = self.written.remove(&block.header.height().0).unwrap_or(0);
                 let rest = block.header.block_len().saturating_sub(written);
                 let synced = self.transfer(now, thread, rest) + self.sync;

@@ -52,12 +52,12 @@ enum Health {
 }
 
 /// What the packet thread hears of a request that was carried out.
-#[expect(clippy::large_enum_variant, reason = "it is handled at once, and never stored")]
 pub(super) enum Report {
     Saved { height: u64, saved: bool },
     SegmentSaved { height: u64, saved: bool },
     Stored { height: u64, stored: bool },
     RivalStored { name: BlockName, stored: bool },
+    Inherited { header: SignedHeader, stored: bool },
     EpochSaved,
     SetAside(BlockName),
     Loaded { name: BlockName, block: Option<Block> },
@@ -114,6 +114,7 @@ impl Store {
         self.ledger.recover(Found {
             held,
             lost,
+            lost_inherited: self.lost_by_hash().collect(),
             unfinished,
             segments: self.segments.values().filter(counts).cloned().collect(),
             neighbours,
@@ -142,7 +143,8 @@ impl Store {
     /// The blocks whose damage only a read will show, each with its turn in the check that follows a
     /// start, from 1.
     pub fn rotten(&self) -> impl Iterator<Item = (u32, BlockName)> {
-        let own = self.blocks.iter().rev().filter(|&(&name, _)| self.ledger.rival(name).is_none());
+        let own =
+            self.blocks.iter().rev().filter(|&(&name, _)| self.ledger.by_hash(name).is_none());
         let held = own.filter(|(_, (_, health))| *health != Health::Damaged);
         let rotten = (1..).zip(held).filter(|(_, (_, (_, health)))| *health == Health::Rotten);
         rotten.map(|(turn, (&name, _))| (turn, name))
@@ -152,8 +154,13 @@ impl Store {
     pub fn damaged(&self) -> impl Iterator<Item = u64> {
         let damaged = self.blocks.iter().filter(|(_, (_, health))| *health == Health::Damaged);
         // A rival is repaired only when it is asked for again.
-        let own = damaged.filter(|&(&name, _)| self.ledger.rival(name).is_none());
+        let own = damaged.filter(|&(&name, _)| self.ledger.by_hash(name).is_none());
         own.map(|(name, _)| name.height.0)
+    }
+
+    fn lost_by_hash(&self) -> impl Iterator<Item = BlockName> {
+        let damaged = self.blocks.iter().filter(|(_, (_, health))| *health == Health::Damaged);
+        damaged.map(|(&name, _)| name).filter(|&name| self.ledger.by_hash(name).is_some())
     }
 
     /// Whether the log says that a height was delivered, or is a gap.
@@ -226,6 +233,18 @@ impl Store {
                     stored: self.ledger.find(name).is_some(),
                 });
             }
+            Write::Inherit { block, spent } => {
+                let (name, header) = (block.name(), block.header.clone());
+                self.blocks.insert(name, (world.share(block), Health::Sound));
+                let facts = self.ledger.inheritance(&(&header).into(), spent);
+                facts.into_iter().for_each(|fact| self.append(fact));
+                self.remove_spent();
+                return Some(Report::Inherited {
+                    header,
+                    stored: self.ledger.inherited(name).is_some(),
+                });
+            }
+            Write::Note(Note::Confirmed(name)) => self.record_confirmed(name),
             Write::Note(Note::Disputed { height, hashes }) => {
                 self.record_once(node::Fact::Disputed { height, hashes })
             }
@@ -299,9 +318,17 @@ impl Store {
 
     fn prune(&mut self, height: u64, last_block: u64) {
         self.ledger.pruning(height, last_block).into_iter().for_each(|fact| self.append(fact));
-        self.blocks
-            .retain(|name, _| self.ledger.find(*name).is_some() || self.set_aside.contains(name));
+        self.remove_spent();
         self.signed.retain(|&other, _| other > height);
+    }
+
+    fn remove_spent(&mut self) {
+        let is_kept = |name| self.ledger.find(name).or(self.ledger.inherited(name)).is_some();
+        self.blocks.retain(|name, _| is_kept(*name) || self.set_aside.contains(name));
+    }
+
+    pub fn record_confirmed(&mut self, name: BlockName) {
+        self.ledger.confirmation(name).into_iter().for_each(|fact| self.append(fact));
     }
 
     fn record_once(&mut self, fact: node::Fact) {

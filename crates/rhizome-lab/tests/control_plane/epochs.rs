@@ -14,30 +14,30 @@ pub fn refounded(roster: Roster, above: u64) -> Roster {
 }
 
 /// So many members, of which the first two may sign any height and only these have stake.
-fn staked(count: usize, witnesses: Range<usize>) -> Roster {
+pub fn staked(count: usize, witnesses: Range<usize>) -> Roster {
     let mut all = members(count, 2);
     (0..count).for_each(|node| all[node].stake = witnesses.contains(&node).into());
     roster(all, Schedule::Any).with_positions(Positions::Trusted)
 }
 
-fn running(count: usize, roster: Roster) -> Net {
+pub fn running(count: usize, roster: Roster) -> Net {
     let mut net = Net::new(count, roster);
     net.start_all();
     net
 }
 
-fn cut_off(net: &mut Net, nodes: impl IntoIterator<Item = usize>) {
+pub fn cut_off(net: &mut Net, nodes: impl IntoIterator<Item = usize>) {
     net.nodes.iter_mut().for_each(|node| node.side = 0);
     nodes.into_iter().for_each(|node| net.nodes[node].side = 1);
 }
 
-fn put(net: &mut Net, producer: usize, height: u64) -> Result<(), String> {
+pub fn put(net: &mut Net, producer: usize, height: u64) -> Result<(), String> {
     net.publish(producer, height, bytes(height, 1000, producer as u64))?;
     net.run(10);
     net.confirm(producer, height).result().map_err(|error| format!("{error:?}"))
 }
 
-fn number(net: &mut Net, node: usize) -> Option<u64> {
+pub fn number(net: &mut Net, node: usize) -> Option<u64> {
     net.mesh(node).epoch().map(|epoch| epoch.number)
 }
 
@@ -262,6 +262,8 @@ fn upgraded_witnesses_copy_from_those_that_confirmed_blocks_before() {
     (5..9).for_each(|node| net.start(node));
     assert!(!net.run_until(20_000, |net| net.is_ready(5)));
     (2..5).for_each(|node| net.start(node));
+    assert!(!net.run_until(20_000, |net| net.is_ready(5)), "both producers may still run 0.3.0");
+    net.start(1);
     assert!(net.run_until(20_000, |net| net.is_ready(5)));
     assert_eq!(net.get(5, 1), "200");
 }

@@ -57,7 +57,12 @@ impl Records for Witness<'_> {
     }
 
     fn vouches_for(&self, name: BlockName) -> bool {
-        let condition = self.0.condition(self.1, name);
+        let inherited = || {
+            self.1
+                .inherited(name)
+                .map(|_| self.0.unsound.get(&name).map_or(Condition::Sound, |_| Condition::Unread))
+        };
+        let condition = self.0.condition(self.1, name).or_else(inherited);
         if condition == Some(Condition::Unread) {
             self.0.to_read.borrow_mut().insert(name);
         }
@@ -70,7 +75,13 @@ impl Store {
     pub fn open(&mut self, disk: &Disk) -> Recovered {
         let (held, lost): (Vec<_>, Vec<_>) =
             delivered(&disk.ledger).cloned().partition(|header| disk.has_file(header.name()));
-        let unread = held.iter().map(|header| (header.name(), Condition::Unread));
+        let inherited =
+            || disk.ledger.all_inherited().filter_map(|header| disk.ledger.by_hash(header.name()));
+        let unread = held
+            .iter()
+            .map(Header::name)
+            .chain(inherited().map(Header::name))
+            .map(|name| (name, Condition::Unread));
         let unsaved = disk.ledger.unfinished().filter(|header| !disk.has_file(header.name()));
         let damaged = lost.iter().chain(unsaved).map(|header| (header.name(), Condition::Damaged));
         self.unsound = unread.chain(damaged).collect();
@@ -80,6 +91,10 @@ impl Store {
         disk.ledger.recover(Found {
             held,
             lost,
+            lost_inherited: inherited()
+                .map(Header::name)
+                .filter(|&name| !disk.has_file(name))
+                .collect(),
             unfinished: unfinished.map(|(header, bytes)| (header.into(), bytes.clone())).collect(),
             neighbours: disk.neighbours.clone(),
             released: disk.released.0,
@@ -131,6 +146,12 @@ impl Process<'_> {
                 let name = block.name();
                 self.deliver_rival(block);
                 self.mesh.handle_rival_stored(now, name, self.disk.ledger.find(name).is_some());
+            }
+            Event::Inherit { block, spent } => {
+                let (name, header) = (block.name(), block.header.clone());
+                self.record_file(name);
+                self.disk.inherit(block, spent.0);
+                self.mesh.handle_inherited(now, header, self.disk.ledger.inherited(name).is_some());
             }
             Event::Load { name } => {
                 let block = self.read(name);
@@ -242,7 +263,12 @@ impl Process<'_> {
 
     fn read(&mut self, name: BlockName) -> Option<Block> {
         let block = self.disk.file(name).filter(|_| self.now >= self.store.fails_reads_until);
-        if self.disk.ledger.delivered(name.height.0).is_some_and(|own| own.hash == name.hash) {
+        let is_own =
+            self.disk.ledger.delivered(name.height.0).is_some_and(|own| own.hash == name.hash);
+        if is_own || self.disk.ledger.inherited(name).is_some() {
+            if block.is_none() && self.now >= self.store.fails_reads_until {
+                self.mesh.handle_lost(name);
+            }
             match block {
                 Some(_) => self.store.unsound.remove(&name),
                 None => self.store.unsound.insert(name, Condition::Damaged),
@@ -311,11 +337,16 @@ impl Disk {
         self.blocks.remove(&height);
         self.unfinished.remove(&height);
         self.archive.retain(|name, _| name.height.0 != height);
+        self.inherited.retain(|name, _| name.height.0 != height);
     }
 
     fn file(&self, name: BlockName) -> Option<&Block> {
         let own = self.blocks.get(&name.height.0).filter(|block| block.name() == name);
-        own.or_else(|| self.archive.get(&name)).or_else(|| self.set_aside.get(&name))
+        own.or_else(|| {
+            [&self.archive, &self.inherited, &self.set_aside]
+                .into_iter()
+                .find_map(|files| files.get(&name))
+        })
     }
 }
 

@@ -148,7 +148,7 @@ fn the_operators_word_lets_a_producer_sign_but_confirms_nothing() {
     assert!(put(&mut net, 8, 0).unwrap_err().starts_with("NotReady(Witnesses"));
     net.vouch(0, 7);
     assert_eq!(put(&mut net, 7, 0).unwrap_err(), "TooOld");
-    assert_eq!(put(&mut net, 8, 0).unwrap_err(), "Unconfirmed { copies: 4, needed: 8 }");
+    assert_eq!(put(&mut net, 8, 0).unwrap_err(), "Unconfirmed { copies: 4, needed: 9 }");
 }
 
 /// Block 1 reaches only node 1, which is then down. The producer loses its disk and puts another.

@@ -27,7 +27,7 @@ pub struct Epoch {
 
 impl Epoch {
     pub(super) fn founding(genesis: Genesis, witnesses: WitnessSet) -> Epoch {
-        let (number, predecessors) = (genesis.epoch, witnesses.clone());
+        let (number, genesis, predecessors) = (genesis.epoch, genesis.closed(), witnesses.clone());
         Epoch { number, genesis, witnesses, parent: NONE, predecessors, digest: NONE }.digested()
     }
 
@@ -76,7 +76,8 @@ impl Epoch {
     /// Reads an epoch from the front of `rest`.
     pub(super) fn parse(rest: &mut &[u8]) -> Option<Epoch> {
         let [number, epoch, above] = [(); 3].map(|()| rest.try_get_u64().ok());
-        let genesis = Genesis { epoch: epoch?, above: above?, witnesses: take(rest).ok()? };
+        let genesis =
+            Genesis { epoch: epoch?, above: above?, witnesses: take(rest).ok()?, open: false };
         let parent = take(rest).ok()?;
         let (witnesses, predecessors) = (parse_set(rest)?, parse_set(rest)?);
         let number = number?;

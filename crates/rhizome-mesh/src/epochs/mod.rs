@@ -7,6 +7,7 @@
 //! Invariants, while under a third of each set's weight lies or loses its disk:
 //! - A node tells of a record, and acts on it, only once its disk has synced it.
 //! - A node's epoch number never falls, and it gives no receipt in an epoch that it has left.
+//! - An epoch below the roster's `genesis` counts for nothing.
 //! - At most one child of an epoch ever has a witness in office.
 //!
 //! | Step | When |
@@ -14,14 +15,16 @@
 //! | Founding | Over two thirds of the wished weight share the wish, unless a third of the members asked know of another epoch. A roster's `genesis` names the only epoch that may be founded. |
 //! | Moving on | A quorum in office and a quorum of the wished set share the wish. A newcomer counts once it has caught up. |
 //! | Following | A third of the node's witnesses or of its wished set name a later epoch, or of their predecessors during the handover. So newcomers that would be a quorum must first join without stake. |
-//! | Taking office | The witness has copied from a quorum of the old ones, or from a third of those in office. After an empty disk it needs sound witnesses that meet every quorum, and most of the others. |
+//! | Taking office | The witness has copied from a quorum of the old ones, or from a third of those in office. After an empty disk it needs sound witnesses that meet every quorum, and most of the others. Empty disks begin an epoch only if the roster has no `genesis`, or an open one. |
+//! | Returning | After any start, a witness in office gives no receipt and no vote until it has copied from most of the others. |
 
 mod copy;
 mod epoch;
+mod estate;
 mod fetch;
-mod inherited;
 mod record;
 mod roll;
+mod sources;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,25 +37,25 @@ use rhizome_multicast::event::{Origin, Recovered};
 use rhizome_multicast::report::EpochStatus;
 use rhizome_multicast::time::{LISTEN_FOR, SAVE_EVERY};
 use rhizome_overlay::{Genesis, PublicKey, Roster, Standing, WitnessSet};
-use rhizome_wire::names::{BlockHash, Height};
-use rhizome_wire::spans::{self, Spans};
+use rhizome_wire::names::{BlockHash, BlockName, Height};
+use rhizome_wire::spans::Spans;
 use rhizome_wire::wire::{Digest, Frame, Names, Phase, Post};
 
-use self::copy::{Candidate, Copy, Legacy};
+use self::copy::Copy;
 pub use self::epoch::Epoch;
 use self::epoch::NONE;
+pub(crate) use self::estate::Owed;
 use self::fetch::Fetch;
-pub(crate) use self::inherited::Inherited;
 use self::record::Record;
 pub use self::record::saved_epoch;
 use self::roll::Roll;
+use self::sources::{Candidate, Legacy};
+use crate::limits::Limits;
 use crate::polls::{Holdings, Office};
 
 /// A node keeps a wish this long, or until that is in office. Otherwise quick changes of the roster would let
 /// witnesses move on to different children.
 const KEEP_WISH_FOR: Duration = Duration::from_secs(10);
-/// A witness that would close more runs of heights closes some between them too.
-const MAX_CLOSED_SPANS: usize = 64;
 /// New witnesses serve this long at least, or a chain whose stakes change all the time would confirm nothing.
 const SERVE_FOR: Duration = Duration::from_secs(3);
 /// For this long after a sign that the witnesses may have changed, the node calls the roll.
@@ -95,7 +98,10 @@ pub(crate) struct Epochs {
     wish: (Wish, Time),
     /// The epoch that the roster's `genesis` names, if the roster has its witnesses.
     genesis: Option<Epoch>,
-    has_genesis_line: bool,
+    /// The roster's line.
+    line: Option<Genesis>,
+    /// The record says that this node is in office, and the node has not copied since its start.
+    is_returning: bool,
     /// Some public members beyond the wish, who may know of an epoch although the wished witnesses do not.
     onlookers: Vec<PublicKey>,
     /// Since when enough members have agreed to a founding that no `genesis` names.
@@ -113,11 +119,13 @@ impl Epochs {
     pub fn new(now: Time, config: &Config, recovered: &Recovered) -> Epochs {
         let mut roll = Roll::default();
         roll.stir(now);
+        let record = Record::decode(&recovered.epoch);
         Epochs {
             me: config.identity.key(),
             origin: recovered.origin,
             handed_over_at: None,
-            record: Record::decode(&recovered.epoch),
+            is_returning: record.as_ref().is_some_and(|record| record.phase == Phase::InOffice),
+            record,
             unsaved: None,
             is_active: false,
             is_hidden: false,
@@ -125,7 +133,7 @@ impl Epochs {
             filed: Default::default(),
             wish: Default::default(),
             genesis: None,
-            has_genesis_line: false,
+            line: None,
             onlookers: Vec::new(),
             foundable_since: None,
             abandoned: None,
@@ -139,7 +147,13 @@ impl Epochs {
     // ---- What this node goes by ----
 
     pub fn epoch(&self) -> Option<&Epoch> {
-        self.record.as_ref().map(|record| &record.epoch).filter(|_| self.is_active)
+        let epoch = self.record.as_ref().map(|record| &record.epoch);
+        epoch.filter(|epoch| self.is_active && !self.has_ended(epoch.number))
+    }
+
+    /// Whether the roster says that a refounding has ended the epoch with this number.
+    fn has_ended(&self, number: u64) -> bool {
+        self.line.is_some_and(|line| number < line.epoch)
     }
 
     /// The epoch's witnesses. With no epoch, those that the roster wishes for at this node's next height.
@@ -157,6 +171,8 @@ impl Epochs {
             return Post::default();
         }
         let phase = match self.phase() {
+            Phase::InOffice if self.epoch().is_none() => Phase::Between,
+            Phase::InOffice if self.is_returning => Phase::Returning,
             Phase::InOffice if self.is_established() => Phase::Established,
             phase => phase,
         };
@@ -165,21 +181,28 @@ impl Epochs {
         Post { phase, number, epoch, parent, wish: self.wish.0.digest }
     }
 
-    /// The heights at which this node gives no receipt, since an earlier epoch may have confirmed another block.
+    pub fn limits(&self) -> &Limits {
+        self.record.as_ref().map_or(const { &Limits::NONE }, |record| &record.limits)
+    }
+
+    /// The heights at which this node gives no receipt for a new block.
     pub fn closed(&self) -> &Spans {
-        self.record.as_ref().map_or(const { &Spans::NONE }, |record| &record.closed)
+        &self.limits().closed
     }
 
-    pub fn inherited(&self) -> &Inherited {
-        self.record.as_ref().map_or(const { &Inherited::NONE }, |record| &record.inherited)
+    /// See [`Record::unfetched`].
+    pub fn unfetched(&self) -> &[BlockName] {
+        self.record.as_ref().map_or(&[], |record| &record.unfetched)
     }
 
-    /// The blocks that keep this node from taking office, at those heights where catching up is `stuck`.
-    pub fn names_to_copy(&self, stuck: &[Height]) -> Vec<(Height, Vec<BlockHash>)> {
-        let Some(copy) = self.copy.as_ref().filter(|copy| copy.has_sources) else {
-            return Vec::new();
-        };
-        stuck.iter().map(|&height| (height, copy.names_at(height))).collect()
+    /// The blocks that keep this node from taking office.
+    pub fn owed(&self) -> Option<&Owed> {
+        self.copy.as_ref().map(|copy| &copy.owed)
+    }
+
+    /// The blocks that this node's sources may have confirmed at a height, the likeliest first.
+    pub fn names_to_copy(&self, height: Height) -> impl Iterator<Item = BlockHash> {
+        self.copy.iter().flat_map(move |copy| copy.names_at(height))
     }
 
     pub fn status(&self) -> Option<EpochStatus> {
@@ -210,6 +233,7 @@ impl Epochs {
             absent: witnesses.keys().filter(|key| !is_up(key)).collect(),
             is_witness: witnesses.contains(&self.me),
             is_in_office: own.is_in_office(),
+            blocks_to_copy: self.owed().map_or(0, |owed| owed.count),
             is_changing,
             change_waits_for: concerned
                 .into_iter()
@@ -232,15 +256,14 @@ impl Epochs {
             .filter(|key| *key != self.me && !self.filed.0.set.contains(key));
         let (before, after) = others.partition::<Vec<_>, _>(|key| *key < self.me);
         self.onlookers = after.into_iter().chain(before).take(ONLOOKERS).collect();
-        self.has_genesis_line = roster.genesis().is_some();
+        self.line = roster.genesis();
         self.genesis = roster.genesis().and_then(|genesis| {
             let heights = [next_height.0, genesis.above.saturating_add(1)].into_iter();
             let mut sets = heights.map(|height| roster.wish(height));
             Some(Epoch::founding(genesis, sets.find(|set| set.digest() == genesis.witnesses)?))
         });
         // A node leaves the epochs only by a handover or a refounding, or else both sides could confirm a height.
-        let refounded = roster.genesis().map_or(0, |genesis| genesis.epoch);
-        let kept = self.record.as_ref().filter(|record| record.epoch.number >= refounded);
+        let kept = self.record.as_ref().filter(|record| !self.has_ended(record.epoch.number));
         let standing = roster.standing_of(&self.me);
         let takes_part = standing == Standing::Public
             || roster.find(&self.me).is_some_and(|me| roster.member(me).producer)
@@ -248,6 +271,9 @@ impl Epochs {
         self.is_active =
             self.origin != Origin::Memory && takes_part && (roster.has_epochs() || kept.is_some());
         self.is_hidden = standing != Standing::Public;
+        if self.epoch().is_none() {
+            self.copy = None;
+        }
     }
 
     /// Takes a sign that other witnesses may be in office, or that some are down.
@@ -294,13 +320,16 @@ impl Epochs {
         fetch::page_of(self.epoch().filter(|epoch| epoch.digest() == digest)?, page)
     }
 
-    /// Records that this node has caught up. If it is no witness, its disk then lacks nothing that it has vouched for.
+    /// Whether this node is no witness, and has yet to catch up before a handover counts on it.
+    pub fn is_newcomer(&self) -> bool {
+        matches!(self.phase(), Phase::Empty | Phase::Migrated)
+            && self.epoch().is_some_and(|epoch| !epoch.witnesses.contains(&self.me))
+    }
+
+    /// Records that a [newcomer](Self::is_newcomer) has caught up. Its disk then lacks nothing that it has vouched for.
     pub fn handle_caught_up(&mut self, now: Time) {
         if let Some(record) =
-            self.record.as_ref().filter(|_| self.is_active && self.unsaved.is_none())
-            && matches!(record.phase, Phase::Empty | Phase::Migrated)
-            && !self.is_recalling
-            && !record.epoch.witnesses.contains(&self.me)
+            self.record.as_ref().filter(|_| self.unsaved.is_none() && !self.is_recalling)
         {
             self.save(now, Record { phase: Phase::Between, ..record.clone() });
         }
@@ -320,13 +349,15 @@ impl Epochs {
             return;
         };
         if self.epoch() != Some(&record.epoch) {
-            self.abandoned = None;
+            (self.abandoned, self.is_returning) = (None, false);
             self.call_roll(now);
         }
         if record.is_established && !self.is_established() && !record.epoch.is_founding() {
             self.handed_over_at = Some(now);
         }
-        if self.epoch() != Some(&record.epoch) || record.phase == Phase::InOffice {
+        if self.epoch() != Some(&record.epoch)
+            || record.phase == Phase::InOffice && !self.is_returning
+        {
             (self.fetch, self.copy) = (None, None);
         }
         self.record = Some(record);
@@ -374,7 +405,9 @@ impl Epochs {
     /// Notes once a quorum are in office. A node that is no witness may hear only a majority, which shows as well that
     /// no rival epoch can be.
     fn review_establishment(&mut self, now: Time) {
-        let Some(record) = self.record.as_ref().filter(|record| !record.is_established) else {
+        let Some(record) =
+            self.record.as_ref().filter(|record| !record.is_established && self.epoch().is_some())
+        else {
             return;
         };
         let (witnesses, serves) =
@@ -458,7 +491,9 @@ impl Epochs {
             (post.number, post.epoch, post.parent) == (number, digest, parent)
                 || (post.number.checked_sub(1), post.parent) == (Some(number), digest)
         });
-        let Some(own) = self.epoch() else { return self.wish.0.set.is_third(names) };
+        let Some(own) = self.epoch() else {
+            return !self.has_ended(number) && self.wish.0.set.is_third(names);
+        };
         if number > own.number {
             // Those who have handed over may since have turned hostile.
             let is_led_by_predecessors =
@@ -484,7 +519,7 @@ impl Epochs {
         match self.epoch() {
             _ if wish.is_empty() => None,
             Some(own) => (own.witnesses != *wish).then(|| own.child(wish.clone())),
-            None if self.has_genesis_line => None,
+            None if self.line.is_some() => None,
             None => Some(Epoch::founding(Genesis::of(wish), wish.clone())),
         }
     }
@@ -492,7 +527,7 @@ impl Epochs {
     /// That epoch, once enough members wish for it too.
     fn wished_epoch(&self, now: Time) -> Option<Epoch> {
         let (own, Wish { set: wish, .. }) = (self.post(), &self.wish.0);
-        if own.epoch != NONE && !own.is_in_office() {
+        if own.epoch != NONE && !own.has_taken_office() {
             return None;
         }
         let next = self.epoch_for_wish()?;
@@ -504,7 +539,7 @@ impl Epochs {
             // Of three, the third could know of another epoch.
             !wish.is_third(|member| !is_willing(member))
         } else {
-            let serves = self.those(now, |post| post.is_in_office() || has_moved(post));
+            let serves = self.those(now, |post| post.has_taken_office() || has_moved(post));
             // A newcomer first catches up while the old witnesses serve. With an empty disk it might never take office.
             let is_fit = self.those(now, |post| post.phase != Phase::Empty || has_moved(post));
             wish.is_quorum(|member| is_willing(member) && is_fit(member))
@@ -527,7 +562,7 @@ impl Epochs {
     }
 
     fn is_candidate(&self) -> bool {
-        self.phase() != Phase::InOffice
+        (self.phase() != Phase::InOffice || self.is_returning)
             && self.epoch().is_some_and(|epoch| epoch.witnesses.contains(&self.me))
     }
 
@@ -540,26 +575,27 @@ impl Epochs {
         requests: &mut Vec<(PublicKey, Frame<'static>)>,
     ) {
         let (post, roster, floor) = (self.post(), own.table.roster(), own.table.floor());
-        let Some(record @ Record { epoch, phase, closed, .. }) = &self.record else { return };
+        let Some(record @ Record { epoch, phase, limits, .. }) = &self.record else { return };
+        let posts = self.concerned().filter_map(|key| Some((key, self.roll.last(&key)?))).collect();
+        let awaits_posts = self.concerned().any(|key| self.roll.last(&key).is_none());
+        let may_begin = self.line.is_none_or(|line| line.open);
+        let candidate =
+            Candidate { me: self.me, post, epoch, limits, cut_off, posts, may_begin, awaits_posts };
         let copy = self.copy.get_or_insert_with(|| {
             let has_legacy = *phase == Phase::Migrated && epoch.number == 0;
-            Copy::new(
-                stamp,
-                floor,
-                has_legacy.then(|| Legacy::of(record.is_from_copies, roster, own.next_height())),
-            )
+            let legacy =
+                has_legacy.then(|| Legacy::of(record.is_from_copies, roster, own.next_height()));
+            Copy::new(now, stamp, floor, legacy)
         });
-        if let Some((more, names)) =
-            copy.conclude(now, &Candidate { me: self.me, post, epoch, closed, cut_off }, own)
-        {
-            let before = [Height(1)..=Height(epoch.genesis.above)];
-            let all = closed.highest_first().chain(more.highest_first()).chain(before);
-            let closed =
-                spans::cover(all.filter(|span| *span.end() > floor).collect(), MAX_CLOSED_SPANS);
-            let closed = closed.into_iter().collect();
-            let inherited = record.inherited.with(names, own);
-            return self
-                .save(now, Record { phase: Phase::InOffice, closed, inherited, ..record.clone() });
+        match copy.conclude(now, &candidate, own.table) {
+            Some(_) if self.is_returning => {
+                (self.is_returning, self.copy) = (false, None);
+                return;
+            }
+            Some(limits) => {
+                return self.save(now, Record { phase: Phase::InOffice, limits, ..record.clone() });
+            }
+            None => {}
         }
         let post_of = |key: &PublicKey| self.roll.fresh(now, key).copied();
         let has_moved = |key: &PublicKey| post_of(key).is_some_and(|post| epoch.is_named_by(&post));
@@ -588,15 +624,19 @@ impl Epochs {
     fn concerned(&self) -> impl Iterator<Item = PublicKey> {
         let sets =
             self.epoch().into_iter().flat_map(|epoch| [&epoch.witnesses, &epoch.predecessors]);
-        let onlookers = self
-            .onlookers
-            .iter()
-            .copied()
-            .filter(|_| self.epoch().is_none() && !self.has_genesis_line);
+        let onlookers =
+            self.asks_onlookers().then_some(&self.onlookers).into_iter().flatten().copied();
         sets.chain([&self.wish.0.set])
             .flat_map(WitnessSet::keys)
             .filter(|key| *key != self.me)
             .chain(onlookers)
+    }
+
+    /// Whether this node may be about to begin an epoch, or to revive one by its own weight.
+    fn asks_onlookers(&self) -> bool {
+        let Some(epoch) = self.epoch() else { return self.line.is_none() };
+        self.is_returning && epoch.witnesses.is_third(|key| *key == self.me)
+            || self.phase() == Phase::Empty && self.line.is_some_and(|line| line.open)
     }
 
     /// Whether a member, which may be this node, has a fresh post that passes a test.
@@ -614,6 +654,8 @@ impl Epochs {
     fn phase(&self) -> Phase {
         match (&self.record, self.origin) {
             (Some(record), _) => record.phase,
+            // The chain has had epochs, so the earlier release may have begun this disk only after a roll-back.
+            (None, _) if self.line.is_some_and(|line| !line.open) => Phase::Empty,
             (None, Origin::Juries | Origin::Copies) => Phase::Migrated,
             (None, Origin::Own | Origin::Memory) => Phase::Empty,
         }
@@ -623,10 +665,10 @@ impl Epochs {
         let phase = if self.phase() == Phase::InOffice { Phase::Between } else { self.phase() };
         let is_from_copies = (self.record.as_ref())
             .map_or(self.origin == Origin::Copies, |record| record.is_from_copies);
-        let (closed, inherited) = (self.closed().clone(), self.inherited().clone());
+        let (limits, unfetched) = (self.limits().clone(), self.unfetched().to_vec());
         self.save(
             now,
-            Record { epoch, phase, is_established: false, is_from_copies, closed, inherited },
+            Record { epoch, phase, is_established: false, is_from_copies, limits, unfetched },
         );
     }
 

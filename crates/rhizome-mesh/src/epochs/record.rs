@@ -1,15 +1,16 @@
 //! What a disk holds of the epochs.
 
 use bytes::{Buf, BufMut, Bytes};
-use rhizome_wire::names::Height;
-use rhizome_wire::spans::Spans;
-use rhizome_wire::wire::Phase;
+use rhizome_wire::names::{BlockName, Height};
+use rhizome_wire::spans::Span;
+use rhizome_wire::wire::{Phase, take};
 
 use super::epoch::Epoch;
-use super::inherited::Inherited;
+use crate::limits::Limits;
 
-/// The first byte of a record, which a later layout would raise. Layout 1 has no inherited names.
-const LAYOUT: u8 = 2;
+/// The first byte of a record, which a later layout would raise. Layouts 1 and 2 have no bound heights, and 2 has
+/// [names](Record::unfetched) in their place.
+const LAYOUT: u8 = 3;
 /// The phases that a record can have, by their bytes on disk.
 const PHASES: [Phase; 4] = [Phase::Empty, Phase::Migrated, Phase::Between, Phase::InOffice];
 
@@ -22,9 +23,9 @@ pub(super) struct Record {
     pub is_established: bool,
     /// The disk's origin was [`Origin::Copies`](crate::Origin::Copies). The host forgets that once it has a record.
     pub is_from_copies: bool,
-    /// The heights at which an earlier epoch may have confirmed a block other than this node's.
-    pub closed: Spans,
-    pub inherited: Inherited,
+    pub limits: Limits,
+    /// The blocks that release 0.4.0 took office without. They are sought after the start, and never written back.
+    pub unfetched: Vec<BlockName>,
 }
 
 /// The epoch in the bytes of an [`Event::Epoch`](crate::Event::Epoch).
@@ -41,8 +42,9 @@ impl Record {
             u8::from(self.is_established) | u8::from(self.is_from_copies) << 1,
         ];
         out.extend(self.epoch.to_vec());
-        self.inherited.write(&mut out);
-        for span in self.closed.highest_first() {
+        let Limits { closed, bound } = &self.limits;
+        out.put_u32(bound.highest_first().count() as u32);
+        for span in bound.highest_first().chain(closed.highest_first()) {
             out.put_u64(span.start().0);
             out.put_u64(span.end().0);
         }
@@ -55,11 +57,24 @@ impl Record {
         let phase = *PHASES.get(usize::from(rest.try_get_u8().ok()?))?;
         let (flags, epoch) = (rest.try_get_u8().ok()?, Epoch::parse(rest)?);
         let (is_established, is_from_copies) = (flags & 1 != 0, flags & 2 != 0);
-        let inherited = if layout == 1 { Inherited::NONE } else { Inherited::parse(rest)? };
-        let span = || Some(Height(rest.try_get_u64().ok()?)..=Height(rest.try_get_u64().ok()?));
-        let closed = std::iter::from_fn(span).collect();
-        Some(Record { epoch, phase, is_established, is_from_copies, closed, inherited })
+        let count = if layout == 1 { 0 } else { rest.try_get_u32().ok()? };
+        let (mut unfetched, mut limits) = (Vec::new(), Limits::NONE);
+        for _ in 0..count {
+            if layout == 2 {
+                let (height, hash) = (Height(rest.try_get_u64().ok()?), take(rest).ok()?.into());
+                let _producer: [u8; 32] = take(rest).ok()?;
+                unfetched.push(BlockName { height, hash });
+            } else {
+                limits.bound.insert(take_span(rest)?);
+            }
+        }
+        limits.closed.extend(std::iter::from_fn(|| take_span(rest)));
+        Some(Record { epoch, phase, is_established, is_from_copies, limits, unfetched })
     }
+}
+
+fn take_span(rest: &mut &[u8]) -> Option<Span> {
+    Some(Height(rest.try_get_u64().ok()?)..=Height(rest.try_get_u64().ok()?))
 }
 
 #[cfg(test)]
@@ -79,8 +94,23 @@ mod tests {
             assert!(
                 record.epoch == epoch && record.phase == Phase::InOffice && record.is_established
             );
-            assert!(record.closed.highest_first().eq([Height(5)..=Height(7)]));
-            assert_eq!(record.inherited, Inherited::NONE);
+            assert!(record.limits.closed.highest_first().eq([Height(5)..=Height(7)]));
+            assert!(record.unfetched.is_empty() && record.limits.bound.highest().is_none());
         }
+    }
+
+    #[test]
+    fn a_record_of_the_second_layout_gives_its_names_and_binds_nothing() {
+        let set = WitnessSet::of_equals([identity(ME).key()]);
+        let epoch = Epoch::founding(Genesis::of(&set), set).to_vec();
+        let [five, seven] = [5u64, 7].map(u64::to_be_bytes);
+        let old = [&[2, 3, 1][..], &epoch, &[0, 0, 0, 1], &five, &[9; 32], &[0; 32], &five, &seven];
+        let mut record = Record::decode(&old.concat()).unwrap();
+        assert_eq!(record.unfetched, [BlockName { height: Height(5), hash: [9; 32].into() }]);
+        assert_eq!(record.limits.bound.highest(), None);
+        record.limits.bound.insert(Height(6)..=Height(6));
+        let Limits { closed, bound } = Record::decode(&record.encode()).unwrap().limits;
+        assert!(closed.highest_first().eq([Height(5)..=Height(7)]));
+        assert!(bound.highest_first().eq([Height(6)..=Height(6)]));
     }
 }

@@ -62,6 +62,11 @@ impl Roll {
         (now - *at < FRESH_FOR).then_some(post)
     }
 
+    /// A member's last post, however old.
+    pub fn last(&self, member: &PublicKey) -> Option<Post> {
+        self.lines.get(member)?.heard.map(|(_, post)| post)
+    }
+
     pub fn all_fresh(&self, now: Time) -> impl Iterator<Item = &Post> {
         self.lines.keys().filter_map(move |member| self.fresh(now, member))
     }

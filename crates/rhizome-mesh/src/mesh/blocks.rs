@@ -258,18 +258,33 @@ impl<B: Backend> Mesh<B> {
         self.multicast.out.timers.advance(Timer::Upkeep, now);
     }
 
-    /// The disk's answer to [`Event::Load`]. A block that is missing or damaged is fetched again.
+    /// Says that a stored block's file is missing or wrong, and not just that a read has failed. Other members no
+    /// longer count on this node for the block, until it has fetched it again.
+    pub fn handle_lost(&mut self, name: BlockName) {
+        self.table.handle_lost(name);
+    }
+
+    /// The disk's answer to [`Event::Load`]. A block that could not be read is fetched again.
     pub fn handle_loaded(&mut self, now: Time, name: BlockName, stored: Option<Block>) {
         let stored = stored.filter(|block| block.name() == name && block.is_whole());
         let asker =
             self.loads.end(name).and_then(|id| self.multicast.around.neighbours.slot_of(id));
         // A block that is kept for no peer would be the first to be evicted, before its offer is answered.
         let asker = asker.or(self.searches.reader(name));
-        if let Some(block) = stored.as_ref().filter(|_| self.searches.is_own(name)) {
+        if let Some(block) = &stored {
+            self.table.inherited.set_lost(name, false);
+            if self.searches.is_own(name) && self.heir.takes(&block.header, &self.table) {
+                self.multicast.out.events.push_back(self.heir.hand(block.clone()));
+            }
+        }
+        // An inherited block has not been delivered, so it goes the way of one that has come from a neighbour.
+        let is_new = self.searches.is_own(name) && self.table.is_only_inherited(name);
+        let delivered = stored.as_ref().filter(|_| !is_new);
+        if let Some(block) = delivered.filter(|_| self.searches.is_own(name)) {
             self.table.record_rival(&block.header);
             self.table.handle_rival_stored(now, name, true);
         }
-        let is_sought = self.searches.handle_loaded(now, name, stored.as_ref());
+        let is_sought = self.searches.handle_loaded(now, name, delivered) || is_new;
         let is_held = self.table.check_held(now, name, stored.as_ref(), &mut self.multicast);
         let is_resent = self.producer.handle_loaded(name);
         match stored {

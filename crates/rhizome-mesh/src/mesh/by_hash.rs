@@ -145,7 +145,16 @@ impl<B: Backend> Mesh<B> {
         let Mesh { inquiries, table, gate, .. } = self;
         let mut sought = inquiries.poll_sought(now, &mut self.polls, table, gate);
         sought.extend(inquiries.follow_leads(now, &self.polls, table, gate));
-        sought.extend(inquiries.seek(now, self.epochs.names_to_copy(&stuck), table, gate));
+        let named = |&height: &Height| {
+            let inherited = table.inherited.at(height).iter().map(|block| block.header.hash());
+            (height, inherited.chain(self.epochs.names_to_copy(height)).collect())
+        };
+        sought.extend(inquiries.seek(now, stuck.iter().map(named).collect(), table, gate));
+        self.heir.review(now, &self.epochs, table);
+        sought.extend(
+            self.heir.poll_sought(now, (table, gate, &stuck), |name| self.searches.is_own(name)),
+        );
+        sought.extend(self.inherited_to_deliver());
         sought.extend(self.table.poll_unstored_rivals(now));
         for name in sought {
             self.searches.begin_unasked(now, name, &self.multicast.transfers);
@@ -213,7 +222,17 @@ impl<B: Backend> Mesh<B> {
     }
 
     pub(super) fn search(&mut self, now: Time, name: BlockName) {
-        self.searches.advance(now, name, &self.gate, &mut self.table, &mut self.multicast);
+        let is_owed = self.heir.owes(name);
+        if is_owed {
+            self.inherit_if_whole(name);
+        }
+        self.searches.advance(
+            now,
+            (name, is_owed),
+            &self.gate,
+            &mut self.table,
+            &mut self.multicast,
+        );
         self.follow_table(now);
     }
 
@@ -237,10 +256,9 @@ impl<B: Backend> Mesh<B> {
 /// What this node says of a height in a canvass. For a denial it also names a block that it has delivered and cannot
 /// supply, and has no say where it has closed the height.
 fn own_word(epochs: &Epochs, table: &Table, is_for_denial: bool) -> impl Fn(Height) -> Own {
-    let inherited = epochs.inherited().listed(table);
     move |height| {
         let delivered = table.listed(height).filter(|entry| is_for_denial && entry.is_delivered);
-        let held = answers::held_at(&inherited, table)(height);
+        let held = answers::held_at(height, epochs.limits(), table);
         match held.or(delivered.map(|entry| entry.header.hash())) {
             _ if is_for_denial && height > table.floor() && epochs.closed().contains(height) => {
                 Own::CannotTell

@@ -113,9 +113,8 @@ impl<B: Backend> Mesh<B> {
             Frame::Canvass(canvass) => self.handle_canvass(now, from, &canvass),
             Frame::Tallies(tallies) => self.handle_tallies(now, peer, tallies),
             Frame::NamesRequest(request) => {
-                let epoch = (self.epochs.post(), self.epochs.closed());
-                let inherited = self.epochs.inherited().listed(&self.table);
-                if let Some(names) = answers::names(&request, epoch, &inherited, &self.table) {
+                let epoch = (self.epochs.post(), self.epochs.limits());
+                if let Some(names) = answers::names(&request, epoch, &self.table) {
                     self.multicast.answer(now, from, &Frame::Names(names));
                 }
             }

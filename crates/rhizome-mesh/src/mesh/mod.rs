@@ -35,6 +35,7 @@ use crate::comparisons::Comparisons;
 use crate::epochs::Epochs;
 use crate::fetcher::Fetcher;
 use crate::gate::Gate;
+use crate::heir::Heir;
 use crate::inquiries::Inquiries;
 use crate::inventories::Inventories;
 use crate::loads::Loads;
@@ -56,6 +57,7 @@ pub struct Mesh<B: Backend> {
     gate: Gate,
     inventories: Inventories,
     epochs: Epochs,
+    heir: Heir,
     polls: Polls,
     skip_survey: SkipSurvey,
     bulletins: Bulletins,
@@ -83,6 +85,7 @@ impl<B: Backend> Mesh<B> {
         let table = Table::new(now, &recovered, config);
         let mut mesh = Mesh {
             epochs: Epochs::new(now, config, &recovered),
+            heir: Heir::default(),
             polls: Polls::new(now, config, around, stamp_offset),
             skip_survey: SkipSurvey::new(now),
             table,

@@ -69,7 +69,11 @@ impl<B: Backend> Mesh<B> {
             self.bulletins.handle_upkeep::<B>(now, config, (position, newest), neighbours, uplink);
         table.save_entered(now);
         out.events.extend(self.bulletins.poll_save(now).map(Event::Bulletins));
-        if table.enter(named) | table.follow_members(newest, lead) {
+        let has_moved = table.enter(named) | table.follow_members(newest, lead);
+        table.review_horizon(now);
+        if self.gate.show_inherited(table, |height| self.inventories.is_gone(now, height))
+            || has_moved
+        {
             self.reconsider_headers(now);
         }
     }
@@ -77,9 +81,7 @@ impl<B: Backend> Mesh<B> {
     /// Asks the judge again about the headers that were put off.
     pub fn reconsider_headers(&mut self, now: Time) {
         let Mesh { gate, table, inventories, .. } = self;
-        gate.forget(table.position(), |height| {
-            inventories.are_most_past(height) && !inventories.may_be_on_offer(now, height)
-        });
+        gate.forget(table.position(), |height| inventories.is_gone(now, height));
         self.gate.reconsider(&self.table);
         while let Some((header, born)) = self.gate.poll_admitted(now, &self.table) {
             self.list(now, header, born);

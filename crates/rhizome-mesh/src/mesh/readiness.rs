@@ -3,13 +3,15 @@
 use rand::seq::IteratorRandom;
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::backend::Backend;
+use rhizome_multicast::config::READY_WINDOW;
 use rhizome_multicast::event::{Event, ReplyPath};
 use rhizome_multicast::multicast::Multicast;
 use rhizome_multicast::output::Output;
 use rhizome_multicast::report::NotReady;
 use rhizome_overlay::Standing;
 use rhizome_wire::names::Height;
-use rhizome_wire::wire::{Frame, Inventory, MAX_ASKED, Poll};
+use rhizome_wire::spans;
+use rhizome_wire::wire::{Frame, Inventory, MAX_ASKED, Phase, Poll};
 
 use super::Mesh;
 use crate::polls::{Holdings, Word};
@@ -23,16 +25,36 @@ impl<B: Backend> Mesh<B> {
         // One of several producers could otherwise keep its neighbours waiting for blocks that never come.
         let is_proven =
             word == Ok(Word::Settled) && self.multicast.config.roster.producers().len() > 1;
-        self.is_level_with_neighbours(now, |entry| !is_proven || entry.is_delivered)?;
-        word?;
-        // This node's own vote lists these too.
+        self.is_level_with_neighbours(now, READY_WINDOW, |entry| !is_proven || entry.is_delivered)?;
         let own = Holdings { table: &self.table, gate: &self.gate };
-        let inherited = self.epochs.inherited().listed(&self.table);
-        match inherited.iter().filter(|&&name| !own.has(name.height) && !own.refuses(name)).count()
-        {
-            0 => Ok(()),
-            missing => Err(NotReady::CatchingUp { missing }),
+        word.map_err(|why| self.awaits_verdicts(self.polls.needed(&own)).unwrap_or(why))?;
+        if self.table.inherited.newest_first().next().is_none() {
+            return Ok(());
         }
+        // This node's own vote lists the inherited blocks too.
+        let held = spans::of_heights(self.table.held_heights().into_iter());
+        let missing = Vec::from_iter(own.newest(&held).filter(|&height| {
+            let inherited = self.table.inherited.first(height);
+            inherited
+                .is_some_and(|block| !own.is_settled(height) && !own.refuses(block.header.name()))
+        }));
+        match missing.len() {
+            0 => Ok(()),
+            count => Err(self
+                .awaits_verdicts(missing)
+                .unwrap_or(NotReady::CatchingUp { missing: count })),
+        }
+    }
+
+    /// The reason to give if the judge has put off headers at some of these heights.
+    fn awaits_verdicts(&self, heights: impl IntoIterator<Item = Height>) -> Option<NotReady> {
+        let Mesh { table, gate, .. } = self;
+        let put_off = heights
+            .into_iter()
+            .filter(|&height| table.lacks(height) && gate.awaits_verdict(height, table));
+        Some(put_off.count())
+            .filter(|&count| count > 0)
+            .map(|waiting| NotReady::Verdicts { waiting })
     }
 
     /// Whether the node has caught up since its start. Only then do others that have count its word.
@@ -56,15 +78,20 @@ impl<B: Backend> Mesh<B> {
             .is_some_and(|transfer| transfer.is_arriving(since))
         {
             return Err(NotReady::Parts);
+        } else if self.is_before_refounding(height) && !self.table.is_excluded(height) {
+            return Err(NotReady::Pruned);
         }
         let own = Holdings { table: &self.table, gate: &self.gate };
-        self.polls.is_absent((height, self.epochs.closed().contains(height)), since, &own)
+        let has_closed =
+            self.epochs.closed().contains(height) || self.table.inherited.first(height).is_some();
+        self.polls.is_absent((height, has_closed), since, &own)
     }
 
-    /// Whether the node has what its neighbours offer. A block that only few offer counts if it `may_matter`.
+    /// Whether the node has so many of the `newest` blocks that its neighbours offer. A block that only few offer counts if it `may_matter`.
     fn is_level_with_neighbours(
         &self,
         now: Time,
+        newest: usize,
         may_matter: impl Fn(&Entry) -> bool,
     ) -> Result<(), NotReady> {
         let neighbours = self.multicast.around.neighbours.sources().count();
@@ -87,7 +114,7 @@ impl<B: Backend> Mesh<B> {
             now,
             (&self.table, &self.multicast.transfers),
             &self.inventories,
-            neighbours,
+            (neighbours, newest),
             may_matter,
         )
     }
@@ -111,11 +138,15 @@ impl<B: Backend> Mesh<B> {
         let was_missed = |entry: &Entry| Some(entry.listed_at) <= self.inventories.synced_at();
         if !self.polls.is_settled()
             && self.polls.word(now).is_ok()
-            && self.is_level_with_neighbours(now, was_missed).is_ok()
+            && self.is_level_with_neighbours(now, READY_WINDOW, was_missed).is_ok()
         {
             self.polls.settle();
         }
-        if self.polls.is_settled() {
+        // A newcomer fetches its whole window while the old witnesses serve, so that the handover's pause is short.
+        if self.polls.is_settled()
+            && self.epochs.is_newcomer()
+            && self.is_level_with_neighbours(now, self.table.retain(), |_| true).is_ok()
+        {
             self.epochs.handle_caught_up(now);
         }
         self.send_polls(now);
@@ -139,6 +170,10 @@ impl<B: Backend> Mesh<B> {
         for (member, request) in skip_survey.handle_upkeep(now, polls, epochs.closed(), table) {
             self.multicast.ask(now, member, &Frame::NamesRequest(request));
         }
+        // The deciding vote may be this node's own.
+        if epochs.post().phase == Phase::Returning && table.awaited_skip().is_some() {
+            table.set_awaits_absent(true);
+        }
     }
 
     pub(super) fn send_polls(&mut self, now: Time) {
@@ -155,9 +190,8 @@ impl<B: Backend> Mesh<B> {
         if poll.hops > 0 && config.roster.standing(from.0) == Standing::Public {
             return;
         }
-        let (epoch, inherited) =
-            ((epochs.post(), epochs.closed()), epochs.inherited().listed(table));
-        let answer = polls.handle_poll(now, (from.0, poll), epoch, &inherited, table);
+        let answer =
+            polls.handle_poll(now, (from.0, poll), (epochs.post(), epochs.closed()), table);
         self.multicast.answer(now, from, &Frame::PollAnswer(answer));
         if poll.hops > 0 {
             self.send_polls(now);

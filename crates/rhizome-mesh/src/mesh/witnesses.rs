@@ -4,14 +4,19 @@ use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::event::Event;
 use rhizome_multicast::report::EpochStatus;
+use rhizome_multicast::transfer::{Stage, Transfer};
 use rhizome_overlay::WitnessSet;
-use rhizome_wire::names::Height;
+use rhizome_wire::header::SignedHeader;
+use rhizome_wire::names::{BlockName, Height};
 use rhizome_wire::spans::{self, Span};
 use rhizome_wire::wire::Post;
 
 use super::Mesh;
 use crate::epochs::Epoch;
 use crate::polls::Holdings;
+
+/// The most inherited blocks that are read back and delivered at once.
+const MAX_DELIVERING: usize = 8;
 
 impl<B: Backend> Mesh<B> {
     /// This node's epoch. It has none at first, nor if it has no disk, is neither public nor a producer, or is in a
@@ -46,10 +51,79 @@ impl<B: Backend> Mesh<B> {
         self.epochs.is_recalling = is_recalling;
     }
 
-    /// Whether this node may give a receipt at a height. It may not where an earlier epoch may have confirmed a block
-    /// that it lacks, or under the skip of a block that it has delivered.
+    /// Whether this node may give a receipt for a new block at a height. It may not where an earlier epoch may have
+    /// confirmed another, or under the skip of a block that it has delivered.
     pub fn may_vouch(&self, height: Height) -> bool {
         !self.epochs.closed().contains(height) && !self.table.is_skipped(height)
+    }
+
+    /// Whether it never gives a receipt for this block. A closed height may be bound to one that it has inherited.
+    pub fn rules_out(&self, name: BlockName) -> bool {
+        let bound = self.epochs.limits().bound_to(name.height, &self.table).map(SignedHeader::name);
+        self.epochs.closed().contains(name.height) && bound != Some(name)
+            || self.table.is_skipped(name.height)
+    }
+
+    /// Whether the roster's refounding says that witnesses who are gone may have confirmed a block at this height.
+    pub fn is_before_refounding(&self, height: Height) -> bool {
+        self.roster().genesis().is_some_and(|line| height.0 <= line.above)
+    }
+
+    /// The one block at a height that gets this node's receipt now. It is stored, and the host has a use for it. A rival
+    /// that the host has fetched gets none.
+    pub fn vouched(&self, height: Height) -> Option<BlockName> {
+        let header = match self.epochs.limits().bound_to(height, &self.table) {
+            Some(header) => Some(header).filter(|header| {
+                self.holds(header.name())
+                    || !self.table.is_cancelled(header.name())
+                        && self.gate.admits(header, &self.table)
+            }),
+            None => self.header(height).filter(|header| self.holds(header.name())),
+        };
+        header.map(SignedHeader::name).filter(|&name| !self.rules_out(name))
+    }
+
+    /// Whether the log has this very block, delivered or not, and its file is not known to be missing or wrong.
+    pub fn has_stored(&self, name: BlockName) -> bool {
+        self.table.is_stored(name)
+    }
+
+    /// Says that other nodes' receipts have confirmed the block at a height. This node may have counted towards that
+    /// quorum, so it now tells others of the block even if that is beyond its own horizon.
+    pub fn handle_confirmed(&mut self, height: Height) {
+        self.table.handle_confirmed(height);
+    }
+
+    /// The disk's answer to [`Event::Inherit`]: whether its log has the block.
+    pub fn handle_inherited(&mut self, now: Time, header: SignedHeader, stored: bool) {
+        self.heir.handle_inherited(now, header, stored, &mut self.table);
+    }
+
+    /// Hands the host a block that has come by hash, if this node owes it to its office.
+    pub(super) fn inherit_if_whole(&mut self, name: BlockName) {
+        let mut blocks = self.multicast.transfers.named(name).map(Transfer::block);
+        let whole = blocks.find(|block| {
+            block.stage() == Stage::Stored && self.heir.takes(block.header(), &self.table)
+        });
+        if let Some(block) = whole.filter(|_| self.searches.is_own(name)) {
+            self.multicast.out.events.push_back(self.heir.hand(block.to_block()));
+        }
+    }
+
+    /// The inherited blocks that are to be delivered after all, a few at a time.
+    pub(super) fn inherited_to_deliver(&self) -> Vec<BlockName> {
+        let names = self
+            .table
+            .inherited
+            .iter()
+            .filter(|block| !block.is_lost)
+            .map(|block| block.header.name());
+        let entries = names.filter_map(|name| {
+            self.table.listed(name.height).filter(|entry| entry.header.name() == name)
+        });
+        let lacking =
+            entries.filter(|entry| entry.is_lacking() && !entry.is_delivered).take(MAX_DELIVERING);
+        lacking.filter(|entry| entry.attempt().is_none()).map(|entry| entry.header.name()).collect()
     }
 
     /// At most so many spans that cover the heights at which this node gives no receipt for a new block, although
@@ -59,7 +133,12 @@ impl<B: Backend> Mesh<B> {
             .table
             .disowned()
             .map(|entry| self.table.promised_previous(entry).plus(1)..=entry.height());
-        spans::cover(disowned.chain(self.epochs.closed().highest_first()).collect(), most)
+        let all = disowned.chain(self.epochs.closed().highest_first()).collect();
+        spans::cover_around(
+            all,
+            most,
+            Holdings { table: &self.table, gate: &self.gate }.next_height(),
+        )
     }
 
     pub(super) fn review_epoch(&mut self, now: Time) {

@@ -6,11 +6,11 @@ use rhizome_wire::spans::{self, Span};
 use rhizome_wire::wire::MAX_HEIGHTS;
 
 use crate::gate::Gate;
-use crate::table::{Role, Table};
+use crate::table::{Entry, Role, Table};
 
 /// The heights at which this node has had blocks, highest first.
 pub(crate) struct Listing {
-    /// It can supply these, if only by hash, or has inherited their names. A cancel unlists nothing.
+    /// See [`Table::held_heights`].
     pub held: Vec<Span>,
     /// It cannot supply these.
     pub used: Vec<Span>,
@@ -19,27 +19,19 @@ pub(crate) struct Listing {
 }
 
 impl Listing {
-    pub fn of(table: &Table, inherited: &[BlockName]) -> Listing {
-        let holds = table.lists_as_held();
-        let (mut held, mut used, mut entered, mut oldest) =
-            (Vec::new(), Vec::new(), 0, Height::ZERO);
-        for entry in table.newest_first() {
-            let (height, is_wanted) = (entry.height(), entry.role == Role::Wanted);
-            if holds(entry) {
-                held.push(height);
-                entered += usize::from(entry.is_entered);
-                if entered == READY_WINDOW {
-                    oldest = oldest.max(height);
-                }
-            } else if entry.is_delivered || !is_wanted && table.is_own(&entry.header) {
-                used.push(height);
-            }
-        }
-        for name in inherited {
-            held.insert(held.partition_point(|&height| height > name.height), name.height);
-        }
+    pub fn of(table: &Table) -> Listing {
+        let held = table.held_heights();
+        let is_held =
+            |entry: &&Entry| held.binary_search_by(|other| entry.height().cmp(other)).is_ok();
+        let mut entered = table.newest_first().filter(|entry| entry.is_entered).filter(is_held);
+        let oldest = entered.nth(READY_WINDOW - 1).map_or(Height::ZERO, Entry::height);
+        let used = table.newest_first().filter(|entry| {
+            let was_signed =
+                table.is_own(&entry.header) && (entry.role != Role::Wanted || entry.is_recovered);
+            (entry.is_delivered || was_signed) && !is_held(entry)
+        });
+        let used = spans::of_heights(used.map(Entry::height));
         let held = spans::of_heights(held.into_iter());
-        let used = spans::of_heights(used.into_iter());
         Listing { held, used, oldest }
     }
 }
@@ -59,14 +51,15 @@ impl Holdings<'_> {
         newest.unwrap_or(self.table.floor()).plus(1).max(first)
     }
 
-    /// Whether the block at a height is held, or is none that this node waits for: the height is closed,
-    /// the host has stored a rival, or the members hold only what it has cancelled or turned down. A dispute is no excuse.
-    pub fn has(&self, height: Height) -> bool {
+    /// Whether this node's "ready" need not wait at a height: it has delivered a block there, the height is closed, or it
+    /// is *waived*, since the members hold only what the host has cancelled or the judge ignores. A header that waits is
+    /// no waiver, nor is a dispute. This says nothing of what the node has [stored](Table::is_stored).
+    pub fn is_settled(&self, height: Height) -> bool {
         match self.table.listed(height) {
             _ if self.table.unstored_rival(height).is_some() => false,
             Some(entry) => !entry.is_awaited(),
             None if height <= self.table.floor() => true,
-            None => self.gate.excuses(height, self.table),
+            None => self.table.stored_rival(height).is_some() || self.gate.excuses(height),
         }
     }
 
@@ -120,6 +113,6 @@ mod tests {
         let own = fields.sign::<Ristretto>(&me);
         table.list(at(0), own.clone(), None, &mut multicast);
         table.cancel(at(0), own.name(), &mut multicast);
-        assert_eq!(Listing::of(&table, &[]).used, [Height(1)..=Height(1)]);
+        assert_eq!(Listing::of(&table).used, [Height(1)..=Height(1)]);
     }
 }

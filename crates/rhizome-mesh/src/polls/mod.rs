@@ -316,7 +316,7 @@ impl Polls {
         let is_refused = || self.is_second_hand() && own.refused_at(height).is_some();
         if decides(&is_blind) {
             Err(NotReady::Pruned)
-        } else if (own.has(height) || is_refused()) && decides(&lists) {
+        } else if (own.is_settled(height) || is_refused()) && decides(&lists) {
             Err(NotReady::Rival)
         } else if decides(&lists)
             && self.witnesses.panel.set.weight(self.witnesses.latest(since, holds)) == 0
@@ -432,7 +432,6 @@ impl Polls {
         now: Time,
         (from, Poll { stamp, hops, max_age, is_for_denial, room }): (PeerId, Poll),
         (post, closed): (Post, &Spans),
-        inherited: &[BlockName],
         table: &Table,
     ) -> PollAnswer {
         // The asker's own word would bring it nothing.
@@ -444,7 +443,7 @@ impl Polls {
                 is_for_denial,
             );
         }
-        let listing = Listing::of(table, inherited);
+        let listing = Listing::of(table);
         let oldest = listing.oldest;
         let mut answer = Answer::own(now, listing, table.floor(), closed);
         let age =

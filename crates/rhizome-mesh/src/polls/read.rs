@@ -370,7 +370,7 @@ impl Voter {
         };
         let Some(latest) = self.latest.as_ref().filter(is_new) else { return };
         let covered = |vote: &Answer| {
-            let mut lacking = own.newest(&vote.held).filter(|&height| !own.has(height));
+            let mut lacking = own.newest(&vote.held).filter(|&height| !own.is_settled(height));
             let asked_at = lacking.try_fold(vote.asked_at, |as_of, height| {
                 Some(as_of.min(self.excuses.get(&height)?.until))
             })?;

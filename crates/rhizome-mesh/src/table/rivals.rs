@@ -137,6 +137,16 @@ impl Table {
             || transfers.at(name.height).map(Transfer::block).any(is_due)
     }
 
+    /// Whether a block is on the disk only because it is inherited.
+    pub fn is_only_inherited(&self, name: BlockName) -> bool {
+        let listed = self.listed(name.height).filter(|entry| entry.header.name() == name);
+        let is_rival =
+            self.rivals.handed.contains(&name) && self.rivals.unstored(name.height) != Some(name);
+        self.inherited.get(name).is_some()
+            && !is_rival
+            && listed.is_none_or(|entry| !entry.is_delivered)
+    }
+
     /// Whether the host has asked for another block at this one's height.
     pub fn has_asked_for_rival(&self, name: BlockName) -> bool {
         at(&self.rivals.asked, name.height).any(|other| other != name)

@@ -11,7 +11,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use rhizome_mesh::{Backend, Height, Mesh, Message, PublicKey, Time};
 
-use super::held;
 use super::wire::{MAX_NAMES, Said};
 use super::witnesses::office_of;
 
@@ -109,7 +108,7 @@ impl Askers {
             let room = request.as_ref().map_or(MAX_NAMES, |&(_, room)| room);
             let mut names = Vec::new();
             for (&height, copies) in asker.due.iter_mut().rev().take(room) {
-                names.extend(held(mesh, height).filter(|_| mesh.may_vouch(height)));
+                names.extend(mesh.vouched(height));
                 *copies -= 1;
             }
             asker.due.retain(|_, copies| *copies > 0);

@@ -31,7 +31,7 @@ use rhizome_mesh::{Backend, BlockName, Config, Height, Mesh, Message, PublicKey,
 use self::askers::Askers;
 use self::recall::Recall;
 pub use self::receipts::Confirmation;
-use self::receipts::Receipts;
+use self::receipts::{Call, Receipts};
 use self::unconfirmed::Unconfirmed;
 use self::wire::{CLOSED, DECLINED, History, MAX_RUNS, Nonce, Said};
 pub(crate) use self::witnesses::lacks_a_public_sentry;
@@ -44,7 +44,7 @@ pub trait Records {
     /// What is durable.
     fn ledger(&self) -> impl Deref<Target = Ledger>;
 
-    /// Whether this block is its height's own, is durable, and has been written or read whole since the start.
+    /// Whether this block is its height's own or inherited, is durable, and has been written or read whole since the start.
     fn vouches_for(&self, name: BlockName) -> bool;
 }
 
@@ -113,6 +113,7 @@ impl Chain {
             Err(PublishError::Leap { previous })
         } else if Some(height) <= mesh.newest_signed()
             || mesh.is_closed(height)
+            || mesh.is_before_refounding(height)
             || !self.witnesses.is_off && !mesh.may_vouch(height)
             || self.recall.is_used_up(height, &self.witnesses)
             || mesh.is_left_behind(height)
@@ -127,10 +128,23 @@ impl Chain {
 
     /// Starts to wait until enough other nodes have stored a block. One
     /// [confirmation](Self::poll_confirmation) answers all the calls that were made meanwhile.
-    pub fn confirm<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>, name: BlockName) {
+    /// The host records each block that is then safe, by [`Ledger::confirmation`].
+    pub fn confirm<B: Backend>(
+        &mut self,
+        now: Time,
+        mesh: &mut Mesh<B>,
+        records: &impl Records,
+        name: BlockName,
+    ) {
         self.follow_roster(mesh);
         let may_have_used = self.recall.may_have_used(name.height, &self.witnesses);
-        self.receipts.confirm(now, mesh, &self.witnesses, (name, may_have_used));
+        let was_confirmed = records.ledger().is_confirmed(name);
+        self.receipts.confirm(
+            now,
+            mesh,
+            &self.witnesses,
+            Call { name, may_have_used, was_confirmed },
+        );
         self.end_waits(now, mesh);
     }
 
@@ -173,10 +187,8 @@ impl Chain {
                 self.recall.handle_history(now, mesh, witnesses, (from, nonce, history))
             }
             Some(Said::ReceiptsRequest(_, names)) => {
-                let receipt = |name: BlockName| match held(mesh, name.height) {
-                    _ if !mesh.may_vouch(name.height) => {
-                        Some(BlockName { hash: CLOSED.into(), ..name })
-                    }
+                let receipt = |name: BlockName| match mesh.vouched(name.height) {
+                    _ if mesh.rules_out(name) => Some(BlockName { hash: CLOSED.into(), ..name }),
                     Some(held) => records.vouches_for(held).then_some(held),
                     None => {
                         mesh.declines(name).then(|| BlockName { hash: DECLINED.into(), ..name })
@@ -241,13 +253,12 @@ impl Chain {
         now: Time,
         mesh: &mut Mesh<B>,
         (from, office): (PublicKey, Digest),
-        mut names: Vec<BlockName>,
+        names: Vec<BlockName>,
     ) {
         if self.witnesses.contains(&from) && !self.witnesses.are_in(office) {
             mesh.call_roll(now);
         }
         self.unconfirmed.handle_receipts(now, &self.witnesses, (from, office), &names);
-        names.retain(|name| name.hash != DECLINED.into());
         for receipts in [&mut self.receipts, &mut self.unattended] {
             receipts.handle_receipts(now, mesh, &self.witnesses, (from, office, &names));
         }
@@ -266,7 +277,8 @@ impl Chain {
         self.unattended.retain(|height| names.iter().any(|name| name.height == height));
         for name in names {
             let may_have_used = self.recall.may_have_used(name.height, &self.witnesses);
-            self.unattended.confirm(now, mesh, &self.witnesses, (name, may_have_used));
+            let call = Call { name, may_have_used, was_confirmed: false };
+            self.unattended.confirm(now, mesh, &self.witnesses, call);
         }
         self.unattended.handle_timeout(now, mesh, &self.witnesses);
         self.end_waits(now, mesh);
@@ -279,6 +291,9 @@ impl Chain {
         let unattended = std::iter::from_fn(|| self.unattended.poll_confirmation());
         for ended in unattended.chain(attended) {
             if ended.is_safe() {
+                if !self.witnesses.is_off {
+                    mesh.handle_confirmed(ended.height);
+                }
                 self.unconfirmed.handle_confirmed(now, mesh, ended.height);
             } else if ended.is_ruled_out {
                 let why = "its witnesses have a rival, or have closed the height";
@@ -295,9 +310,4 @@ impl Chain {
             }
         }
     }
-}
-
-/// The one block at a height that this node gives receipts for. A rival that came by hash gets none.
-fn held<B: Backend>(mesh: &Mesh<B>, height: Height) -> Option<BlockName> {
-    mesh.header(height).map(|header| header.name()).filter(|&name| mesh.holds(name))
 }

@@ -55,7 +55,11 @@ impl Prospects {
             _ => !pass_over(member),
         };
         witnesses.weight(&|_| true) > 0
-            && !witnesses.confirm(&may_store, mesh.may_vouch(height), (height, may_have_used))
+            && !witnesses.confirm(
+                &may_store,
+                mesh.header(height).is_none_or(|header| !mesh.rules_out(header.name())),
+                (height, may_have_used),
+            )
     }
 
     /// Whether a quorum has the block, and such nodes leave too few for `publish_copies`.

@@ -4,6 +4,7 @@
 //! backlog refuses none, however long the disk hangs or fails, and is bounded in other ways:
 //!
 //! - cut-offs by the roster;
+//! - confirmations by the window, since a disk that records none takes no new block;
 //! - evidence by what the store would keep of each producer;
 //! - disputes and prunings by a fixed number. A pruning does the work of all before it, except that
 //!   it also reports as gaps the heights that those excluded.
@@ -47,7 +48,8 @@ impl Backlog {
                     return;
                 }
             }
-            Note::CutOff(_) => {}
+            Note::Confirmed(_) if self.notes.contains(&note) => return,
+            Note::Confirmed(_) | Note::CutOff(_) => {}
         }
         self.notes.push_back(note);
     }

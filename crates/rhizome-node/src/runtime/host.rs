@@ -19,7 +19,7 @@ use super::office::Stall;
 use super::own_copies::OwnCopies;
 use super::{Driver, Shared};
 use crate::chain::{Chain, Confirmation};
-use crate::sans_io::{Part, Priority, Request, Requests, StreamCall, Streams, Write};
+use crate::sans_io::{Note, Part, Priority, Request, Requests, StreamCall, Streams, Write};
 use crate::store::Store;
 use crate::{BlockError, NotReady, PublishError};
 
@@ -69,7 +69,7 @@ impl NodeHost {
 
     /// See [`Chain::confirm`].
     pub fn confirm(driver: &mut Driver, name: BlockName) -> Verdict {
-        driver.host.chain.confirm(driver.now(), &mut driver.mesh, name);
+        driver.host.chain.confirm(driver.now(), &mut driver.mesh, &*driver.host.shared, name);
         driver.host.confirming.entry(name.height).or_default().subscribe()
     }
 
@@ -180,6 +180,7 @@ impl NodeHost {
             let Confirmation { height, copies, needed, .. } = ended;
             if ended.is_safe() {
                 self.stall.handle_confirmed();
+                self.shared.notes.push(Note::Confirmed(ended.name()));
             } else {
                 warn!(
                     height = height.0,

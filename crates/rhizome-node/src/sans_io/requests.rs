@@ -46,6 +46,11 @@ pub enum Write {
     /// A verified block that came by hash, for
     /// [`Mesh::handle_rival_stored`](rhizome_mesh::Mesh::handle_rival_stored).
     Rival(Block),
+    /// A verified block that is not to be delivered, for [`Mesh::handle_inherited`](rhizome_mesh::Mesh::handle_inherited).
+    Inherit {
+        block: Block,
+        spent: u64,
+    },
     Note(Note),
     /// Whom to dial first after a restart.
     Neighbours(Vec<PublicKey>),
@@ -75,6 +80,7 @@ pub enum Write {
 pub enum Note {
     Disputed { height: u64, hashes: [BlockHash; 2] },
     Prune { height: u64, last_block: u64 },
+    Confirmed(BlockName),
     CutOff(CutOff),
     Evidence(Evidence),
 }
@@ -100,6 +106,7 @@ impl Requests {
             // This must follow the write of `Streams::handle_accepted`, and so has its priority.
             Event::Overtaken { by } => (Live, Write::Discard { height: by.height.0 }),
             Event::Rival(block) => (CatchUp, Write::Rival(block)),
+            Event::Inherit { block, spent } => (CatchUp, Write::Inherit { block, spent: spent.0 }),
             Event::Disputed { height, hashes } => {
                 (Live, Write::Note(Note::Disputed { height: height.0, hashes }))
             }

@@ -20,25 +20,34 @@ pub struct Genesis {
     /// The [digest](WitnessSet::digest) of its witnesses.
     #[serde(with = "hex")]
     pub witnesses: Digest,
+    /// The epoch may not have begun yet, so witnesses with empty disks may begin it. This is no part of the epoch.
+    #[serde(default)]
+    pub open: bool,
 }
 
 impl Genesis {
     /// The first epoch of a network with these witnesses.
     pub fn of(witnesses: &WitnessSet) -> Genesis {
-        Genesis { epoch: 0, above: 0, witnesses: witnesses.digest() }
+        Genesis { epoch: 0, above: 0, witnesses: witnesses.digest(), open: false }
     }
 
     /// An epoch that takes over from the one with this number, without a handover. That is safe only if no height
     /// beyond `above` has been signed, and the old witnesses will never confirm a block again.
     pub fn after(epoch: u64, witnesses: &WitnessSet, above: u64) -> Genesis {
         let epoch = (epoch.div_ceil(REFOUNDING_STEP) + 1).saturating_mul(REFOUNDING_STEP);
-        Genesis { epoch, above, witnesses: witnesses.digest() }
+        Genesis { epoch, above, witnesses: witnesses.digest(), open: true }
+    }
+
+    /// The same founding, once it has begun.
+    pub fn closed(self) -> Genesis {
+        Genesis { open: false, ..self }
     }
 }
 
 impl fmt::Display for Genesis {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (Genesis { epoch, above, .. }, witnesses) = (self, hex::encode(self.witnesses));
-        write!(f, "{{ epoch = {epoch}, above = {above}, witnesses = \"{witnesses}\" }}")
+        let open = if self.open { ", open = true" } else { "" };
+        write!(f, "{{ epoch = {epoch}, above = {above}, witnesses = \"{witnesses}\"{open} }}")
     }
 }

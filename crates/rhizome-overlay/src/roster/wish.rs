@@ -37,9 +37,12 @@ impl Roster {
 
     /// The members of whom 0.3.0 had half store a block around this height, whatever their stakes and terms.
     pub fn jury_of_0_3(&self, height: u64) -> WitnessSet {
-        if let Some(listed) = self.common_witnesses(height) {
-            return WitnessSet::of_equals(listed);
-        }
+        self.common_witnesses(height)
+            .map_or_else(|| self.drawn_jury_of_0_3(), WitnessSet::of_equals)
+    }
+
+    /// The same if no producer listed witnesses.
+    pub fn drawn_jury_of_0_3(&self) -> WitnessSet {
         let mut public = Vec::from_iter(self.public_members());
         public.sort_by_cached_key(|member| lot(&self.network_id(), member));
         WitnessSet::of_equals(public.iter().take(WitnessSet::SEATS + 1).map(|member| member.key))

@@ -93,7 +93,8 @@ fn no_epoch_is_saved_while_the_release_before_could_take_the_directory_back() {
 #[test]
 fn the_origin_outlasts_a_migration_that_is_cut_short_anywhere() {
     use Origin::{Copies, Juries, Own};
-    for (format, origin) in [(1, Copies), (4, Copies), (5, Copies), (6, Juries), (7, Own), (8, Own)]
+    for (format, origin) in
+        [(1, Copies), (4, Copies), (5, Copies), (6, Juries), (7, Own), (8, Own), (9, Own)]
     {
         for (operations, seed) in (0..).flat_map(|count| (0..4).map(move |seed| (count, seed))) {
             let disk = FakeDisk::default();

@@ -15,6 +15,8 @@ pub mod fuzz;
 #[cfg(test)]
 mod given_roster;
 #[cfg(test)]
+mod inherited;
+#[cfg(test)]
 mod migration;
 #[cfg(test)]
 mod real_disk;

@@ -5,13 +5,13 @@ use super::*;
 use crate::Disk;
 
 impl TestBlock {
-    fn deliver_rival(&self, store: &Store) {
+    pub(super) fn deliver_rival(&self, store: &Store) {
         store
             .deliver_rival(&self.header, std::slice::from_ref(&self.bytes), &self.manifests)
             .unwrap();
     }
 
-    fn is_served(&self, store: &Store) -> bool {
+    pub(super) fn is_served(&self, store: &Store) -> bool {
         store.read_named(self.header.name()).is_ok_and(|(_, bytes, _)| bytes == self.bytes)
     }
 }

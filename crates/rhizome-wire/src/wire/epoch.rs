@@ -24,6 +24,8 @@ pub enum Phase {
     InOffice,
     /// The node is in office, and has seen a quorum in office.
     Established,
+    /// The node's disk says that it is in office. But it has just started, and the disk may be old.
+    Returning,
 }
 
 /// Where a node stands among the epochs.
@@ -50,6 +52,11 @@ impl Post {
         matches!(self.phase, Phase::InOffice | Phase::Established)
     }
 
+    /// Whether the node has taken office in its epoch, if only before its last start.
+    pub fn has_taken_office(&self) -> bool {
+        self.is_in_office() || self.phase == Phase::Returning
+    }
+
     pub(super) fn parse(rest: &mut &[u8]) -> Result<Post, Malformed> {
         let phase = match rest.try_get_u8()? {
             0 => Phase::Diskless,
@@ -58,6 +65,7 @@ impl Post {
             3 => Phase::Between,
             4 => Phase::InOffice,
             5 => Phase::Established,
+            6 => Phase::Returning,
             _ => return Err(Malformed),
         };
         let number = rest.try_get_u64()?;

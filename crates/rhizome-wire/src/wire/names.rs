@@ -64,7 +64,7 @@ pub struct Names {
     /// Highest first, and only [on request](NamesRequest::wants_proven).
     pub proven: Vec<Span>,
     /// The names at the heights, highest first. Up to two from above come before them, if their skips reach into
-    /// the heights: the nearest, and the one that reaches lowest.
+    /// the heights: the nearest, and the one that reaches lowest. A closed height may have several, the likeliest first.
     pub names: Vec<Name>,
 }
 
@@ -105,7 +105,9 @@ impl NamesRequest {
         for name in names {
             let len = name.numbers(fitting.last()).map(varint_len).iter().sum::<usize>() + 32 + 1;
             if name.height < lowest || len > room {
-                lowest = lowest.max(name.height.plus(1));
+                // A height's names stay together, but an answer covers one height at least.
+                lowest = lowest.max(name.height.plus(1).min(top));
+                fitting.retain(|name| name.height >= lowest);
                 break;
             }
             room -= len;
@@ -174,7 +176,7 @@ impl Name {
     }
 
     fn parse(rest: &mut &[u8], above: Option<&Name>) -> Option<Name> {
-        let step = take_varint(rest).ok().filter(|&step| step > 0)?;
+        let step = take_varint(rest).ok()?;
         let height = above.map_or(Some(step), |above| above.height.0.checked_sub(step))?;
         let previous = height.checked_sub(1)?.checked_sub(take_varint(rest).ok()?)?;
         let (hash, flags) = (take(rest).ok()?.into(), rest.try_get_u8().ok()?);

@@ -21,8 +21,12 @@ pub fn problems(status: &Status) -> Vec<String> {
         problems.push("the witnesses that are up are no quorum, so no block gets a 201".into());
     }
     if epoch.is_witness && !epoch.is_in_office {
+        let until = match epoch.blocks_to_copy {
+            0 => "it has copied from enough others; give it the roster in force, and if a quorum have lost their disks, run `rhizome roster refound`".into(),
+            count => format!("it has copied {count} more of the others' blocks"),
+        };
         problems.push(format!(
-            "it is a witness of epoch {}, and cannot take office until it has copied from enough others",
+            "it is a witness of epoch {}, and cannot take office until {until}",
             epoch.number
         ));
     }

@@ -182,7 +182,7 @@ fn a_dead_half_is_replaced_by_a_refounding() {
     network.nodes[..2].iter().for_each(|node| drop(text(&mut client(node, &["reload"]))));
     network.nodes[4].start();
     await_epoch(&network.nodes[0], 2_000_000, 3);
-    await_status(&network.nodes[4], &[&line]);
+    await_status(&network.nodes[4], &[&line.replace(", open = true", "")]);
     network.nodes[0].publish(5, &block(5)).assert_error(409, "too_old");
     network.spread([6]);
     network.nodes[4].await_blocks(1..=3);

@@ -33,7 +33,7 @@ impl Story {
             draft.producers.values_mut().for_each(|producer| producer.witnesses.clear());
         }
         let has_line = !self.cast.kind.is_upgrade() && self.cast.kind != Kind::Lineless;
-        draft.genesis = has_line.then(|| Genesis::of(&roster.wish(1)));
+        draft.genesis = has_line.then(|| Genesis { open: true, ..Genesis::of(&roster.wish(1)) });
         self.write(draft);
         (0..self.files.len()).for_each(|node| self.load(node, 0));
     }

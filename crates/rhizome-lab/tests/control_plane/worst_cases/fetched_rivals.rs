@@ -176,7 +176,7 @@ fn those_that_had_cancelled_only_the_loser_copy_the_winner() {
 }
 
 #[test]
-fn a_name_whose_block_is_out_of_reach_is_handed_on_and_stalls_no_handover() {
+fn a_block_that_all_witnesses_have_cancelled_is_handed_on_and_stalls_no_handover() {
     let (mut net, loser, winner) = confirmed_without_the_heirs();
     [loser, winner].into_iter().for_each(|name| cancel(&mut net, HEIRS, name));
     hand_over(&mut net, HEIRS);
@@ -185,6 +185,6 @@ fn a_name_whose_block_is_out_of_reach_is_handed_on_and_stalls_no_handover() {
     move_to_side(&mut net, NEXT_HEIRS, 0);
     net.run(10_000);
     hand_over(&mut net, NEXT_HEIRS);
-    assert!(NEXT_HEIRS.clone().all(|node| net.undelivered(node, [1]) == 1));
+    assert!(NEXT_HEIRS.clone().all(|node| net.mesh(node).holds(winner)));
     assert_ready_only_with(&mut net, NEXT_HEIRS, winner);
 }

@@ -2,6 +2,7 @@
 
 mod cancelled_losers;
 mod canvasses;
+mod coming_heights;
 mod fetched_rivals;
 mod guard;
 mod handover;

@@ -63,7 +63,8 @@ pub fn run(Args { roster: path, above, client }: Args) -> anyhow::Result<ExitCod
 Load this file only if both are true, or two blocks can be confirmed at one height:
 - No height above {above} has been signed, by any producer.
 - The witnesses that are gone will never run with an older roster again.
-Then reload it on every node, and go on publishing from height {next}."
+Then reload it on every node, and go on publishing from height {next}.
+Once `rhizome status` is healthy, take `open = true` out of that line, and reload again."
     )?;
     Ok(ExitCode::SUCCESS)
 }

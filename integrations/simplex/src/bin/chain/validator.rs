@@ -348,7 +348,7 @@ async fn await_quorum(
     votes: &mut impl Sender,
     committee: Committee,
 ) -> Result<()> {
-    relay.transport().ready().await?;
+    relay.ready().await?;
     await_peers(votes, N3f1::quorum(committee.iter().count()) as usize - 1).await;
     Ok(())
 }

@@ -1,0 +1,184 @@
+//! An epoch that has ended never serves again, and neither empty disks nor an upgraded minority begin one.
+
+use rhizome_mesh::{Genesis, Member, Origin, Positions, Roster, Schedule};
+
+use crate::custody::confirm_all;
+use crate::epochs::{cut_off, number, put, refounded, running, staked};
+use crate::net::{Net, identity, members, roster};
+
+fn any_is_ready(net: &mut Net, nodes: std::ops::Range<usize>) -> bool {
+    net.run_until(20_000, |net| nodes.clone().any(|node| net.is_ready(node)))
+}
+
+fn all_get_ready(net: &mut Net) -> bool {
+    net.run_until(60_000, |net| {
+        (0..net.nodes.len()).all(|node| net.nodes[node].mesh.is_none() || net.is_ready(node))
+    })
+}
+
+#[test]
+fn witnesses_that_return_after_a_refounding_and_a_change_do_not_serve_their_old_epoch() {
+    let mut net = running(8, staked(8, 0..7));
+    confirm_all(&mut net, [1]);
+    net.run(1000);
+    (1..6).for_each(|node| net.stop(node));
+    let next = refounded(staked(8, 6..8), 1);
+    net.reload(&next);
+    net.run(5000);
+    confirm_all(&mut net, [2]);
+
+    let newest = staked(8, 7..8).with_genesis(next.genesis().unwrap());
+    net.reload(&newest);
+    cut_off(&mut net, 1..6);
+    (1..6).for_each(|node| net.start(node));
+    assert!(!any_is_ready(&mut net, 1..6));
+    assert!(put(&mut net, 1, 2).is_err());
+    cut_off(&mut net, []);
+    assert!(all_get_ready(&mut net));
+    assert_eq!(net.get(1, 2), "200");
+}
+
+/// Seven members, of which the last has this stake.
+fn with_last_stake(stake: u64) -> Roster {
+    let mut all = members(7, 1);
+    all[6] = Member { stake, ..all[6].clone() };
+    roster(all, Schedule::Any)
+}
+
+#[test]
+fn a_founder_that_once_was_a_quorum_does_not_revive_the_first_epoch_from_an_empty_or_old_disk() {
+    for is_empty in [true, false] {
+        let mut net = running(7, with_last_stake(14));
+        let genesis = Genesis::of(&with_last_stake(14).wish(1));
+        let backup = net.nodes[6].disk.clone();
+        let newest = with_last_stake(1).with_genesis(genesis);
+        net.reload(&newest);
+        net.run(10_000);
+        net.nodes[6].config.roster = with_last_stake(14).with_genesis(genesis).into();
+        net.nodes[6].disk = if is_empty { Default::default() } else { backup };
+        net.start(6);
+        net.run(20_000);
+        cut_off(&mut net, [5, 6]);
+        confirm_all(&mut net, [1]);
+        net.run(6000);
+        assert!(!any_is_ready(&mut net, 6..7), "empty: {is_empty}");
+        cut_off(&mut net, []);
+        net.reload(&newest);
+        assert!(all_get_ready(&mut net));
+        assert_eq!(number(&mut net, 6), Some(1));
+    }
+}
+
+#[test]
+fn with_a_genesis_a_quorum_of_empty_founders_confirms_nothing_until_a_refounding() {
+    let first = staked(4, 0..4);
+    let mut net = running(4, first.clone());
+    net.reload(&first.clone().with_genesis(Genesis::of(&first.wish(1))));
+    confirm_all(&mut net, [1]);
+    net.stop(0);
+    (1..4).for_each(|node| net.wipe(node));
+    (1..4).for_each(|node| net.start(node));
+    assert!(!any_is_ready(&mut net, 1..4));
+    assert!(put(&mut net, 1, 1).is_err());
+    net.reload(&refounded(first, 1));
+    net.start(0);
+    assert!(all_get_ready(&mut net));
+    assert_eq!((net.get(1, 1), put(&mut net, 1, 2)), ("200", Ok(())));
+}
+
+#[test]
+fn newcomers_refound_nothing_before_the_survivors_have_joined() {
+    let mut net = Net::new(9, staked(9, 0..4));
+    (0..4).for_each(|node| net.start(node));
+    net.run(10_000);
+    confirm_all(&mut net, 1..=5);
+    net.run(1000);
+    (0..4).for_each(|node| net.stop(node));
+    net.reload(&refounded(staked(9, 2..9), 5));
+    (4..9).for_each(|node| net.start(node));
+    assert!(!any_is_ready(&mut net, 4..9));
+    (2..4).for_each(|node| net.start(node));
+    assert!(all_get_ready(&mut net));
+    assert!((4..9).all(|node| net.undelivered(node, 1..=5) == 0));
+}
+
+/// Producer 0 may still run 0.3.0, with a roster in which it lists nodes 2 and 3.
+#[test]
+fn upgraded_witnesses_found_nothing_while_a_producer_could_confirm_blocks_without_them() {
+    let mut all = members(12, 2);
+    all[0].witnesses = (9..12).map(|node| identity(node).key()).collect();
+    all[1].witnesses = all[0].witnesses.clone();
+    let mut net = Net::new(12, roster(all, Schedule::Any).with_positions(Positions::Trusted));
+    net.nodes.iter_mut().for_each(|node| node.disk.origin = Origin::Juries);
+    for upgraded in [9..12, 4..9] {
+        upgraded.for_each(|node| net.start(node));
+        net.start(1);
+        assert!(!any_is_ready(&mut net, 4..12));
+    }
+    net.start(0);
+    assert!(all_get_ready(&mut net));
+}
+
+#[test]
+fn a_sole_founder_with_an_early_backup_confirms_nothing_beside_a_few_later_witnesses() {
+    let mut net = running(13, staked(13, 0..1));
+    let backup = net.nodes[0].disk.clone();
+    net.reload(&staked(13, 0..13));
+    net.run(10_000);
+    net.stop(0);
+    cut_off(&mut net, [0, 2, 3, 4]);
+    assert_eq!(put(&mut net, 1, 1), Ok(()));
+    net.nodes[0].disk = backup;
+    net.start(0);
+    assert!(!any_is_ready(&mut net, 0..1));
+    assert!(put(&mut net, 0, 1).is_err());
+    cut_off(&mut net, []);
+    assert!(all_get_ready(&mut net));
+}
+
+#[test]
+fn a_sole_survivor_signs_and_denies_no_height_from_before_its_refounding() {
+    let mut net = running(1, refounded(roster(members(1, 1), Schedule::Any), 10));
+    assert_eq!((put(&mut net, 0, 7), net.request(0, 8)), (Err("TooOld".into()), "not_ready"));
+    assert_eq!(put(&mut net, 0, 11), Ok(()));
+}
+
+#[test]
+fn the_only_witness_of_an_ended_term_does_not_serve_again_from_an_empty_or_old_disk() {
+    for is_empty in [true, false] {
+        let mut all = members(4, 4);
+        for (member, term) in all.iter_mut().zip(0..) {
+            (member.first_height, member.last_height) =
+                (Some(term * 300 + 1), Some(term * 300 + 300));
+        }
+        (all[0].last_height, all[1].first_height) = (Some(5), Some(6));
+        let terms = roster(all, Schedule::Any);
+        let mut net = running(4, terms.clone());
+        net.reload(&terms.clone().with_genesis(Genesis::of(&terms.wish(1))));
+        let backup = net.nodes[0].disk.clone();
+        crate::chain(&mut net, 1..=200, 100, &[]);
+        net.nodes[0].disk = if is_empty { Default::default() } else { backup };
+        net.start(0);
+        let serves =
+            |net: &Net| net.nodes[0].mesh.as_ref().is_some_and(|mesh| mesh.post().is_in_office());
+        assert!(!net.run_until(20_000, serves), "empty: {is_empty}");
+    }
+}
+
+#[test]
+fn witnesses_that_were_rolled_back_with_empty_disks_do_not_pass_for_sound() {
+    let first = staked(4, 0..4);
+    let mut net = running(4, first.clone());
+    net.reload(&first.clone().with_genesis(Genesis::of(&first.wish(1))));
+    net.stop(3);
+    confirm_all(&mut net, [1]);
+    net.stop(0);
+    for node in 1..3 {
+        net.wipe(node);
+        net.nodes[node].disk.origin = Origin::Juries;
+    }
+    (1..4).for_each(|node| net.start(node));
+    assert!(!any_is_ready(&mut net, 1..4));
+    net.start(0);
+    assert!(all_get_ready(&mut net));
+}

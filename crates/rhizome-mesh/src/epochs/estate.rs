@@ -1,0 +1,111 @@
+//! The blocks that a witness must store before it takes office: all in its window that may have been confirmed.
+//!
+//! A block may have been confirmed unless the sources that do not hold it are [enough](Sources::is_enough). So one that
+//! only a liar names holds a witness back only until the others have answered.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use rhizome_multicast::config::EARLY_BLOCKS;
+use rhizome_overlay::PublicKey;
+use rhizome_wire::names::{BlockHash, BlockName, Height};
+
+use super::sources::Sources;
+use crate::table::Table;
+
+struct Claim {
+    hash: BlockHash,
+    /// The weight of the sources that hold the block.
+    weight: u128,
+    /// They are not all liars.
+    is_attested: bool,
+}
+
+/// The blocks that may have been confirmed at each height, the likeliest first.
+pub(super) struct Estate(BTreeMap<Height, Vec<Claim>>);
+
+/// What a witness lacks of an [`Estate`].
+#[derive(Default)]
+pub(crate) struct Owed {
+    /// How many heights lack a block.
+    pub count: usize,
+    /// The next block to store at each of them, lowest first, if it may be fetched yet.
+    pub names: Vec<BlockName>,
+    /// The lowest height of the window.
+    pub from: Height,
+}
+
+impl Estate {
+    pub fn of(sources: &Sources<'_>, table: &Table) -> Estate {
+        let mut holders = BTreeMap::<BlockName, Vec<&PublicKey>>::new();
+        for (key, sheet) in sources.sheets {
+            sheet.held().for_each(|name| holders.entry(name).or_default().push(key));
+        }
+        let me = &sources.candidate.me;
+        for entry in table.newest_first().filter(|entry| entry.is_delivered) {
+            if let Some(holders) = holders.get_mut(&entry.header.name()) {
+                holders.insert(holders.partition_point(|&key| key < me), me);
+            }
+        }
+        // Most blocks have the same holders, and each test weighs whole sets.
+        let (mut verdicts, mut claims) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        for (&BlockName { height, hash }, holders) in &holders {
+            let holds = |key: &PublicKey| holders.binary_search(&key).is_ok();
+            let (may_be_confirmed, weight, is_attested) =
+                *verdicts.entry(holders).or_insert_with(|| {
+                    let judges = sources.judges();
+                    (
+                        !sources.is_enough(&|key| !holds(key)),
+                        judges.weight(holds),
+                        judges.is_third(holds),
+                    )
+                });
+            if may_be_confirmed {
+                claims.entry(height).or_default().push(Claim { hash, weight, is_attested });
+            }
+        }
+        claims.values_mut().for_each(|claims| claims.sort_by_key(|claim| Reverse(claim.weight)));
+        Estate(claims)
+    }
+
+    /// The blocks at a height, the likeliest first.
+    pub fn at(&self, height: Height) -> impl Iterator<Item = BlockHash> {
+        self.0.get(&height).into_iter().flatten().map(|claim| claim.hash)
+    }
+
+    pub fn owed(&self, table: &Table) -> Owed {
+        let mut owed = Owed::default();
+        for (height, claims) in self.window(table) {
+            owed.from = height;
+            let name = |claim: &Claim| BlockName { height, hash: claim.hash };
+            // Of several, even a delivered one is inherited, so that the log shows which is the likeliest.
+            let is_done = |name| {
+                table.is_stored(name) && (claims.len() == 1 || table.inherited.get(name).is_some())
+            };
+            if let Some(claim) = claims.iter().find(|claim| !is_done(name(claim))) {
+                owed.count += 1;
+                // Liars must not fill the disk with blocks that the window would never pass.
+                let may_fetch = claim.is_attested || height <= table.position().limit();
+                owed.names.extend(may_fetch.then(|| name(claim)));
+            }
+        }
+        owed.names.reverse();
+        owed
+    }
+
+    /// The heights that this node would keep, highest first. Those that push older ones out are counted apart, so
+    /// that no producer's surplus hides the chain's blocks.
+    fn window(&self, table: &Table) -> impl Iterator<Item = (Height, &[Claim])> {
+        let (position, mut left) =
+            (table.position(), [table.retain() + EARLY_BLOCKS, table.retain()]);
+        let kept = self.0.iter().rev().take_while(|&(&height, _)| height > table.floor());
+        let counted = kept.map_while(move |(&height, claims)| {
+            let is_full = left[1] == 0;
+            let left =
+                &mut left[usize::from(position.is_entered(height) && height <= position.ceiling())];
+            let has_place = std::mem::replace(left, left.saturating_sub(1)) > 0;
+            (!is_full).then(|| has_place.then_some((height, &claims[..])))
+        });
+        counted.flatten()
+    }
+}

@@ -1,0 +1,86 @@
+//! What "this node has stored a block" means. Polls, surveys and a witness's office all go by this.
+//!
+//! A block is *stored* if the log has it, as delivered or as [inherited](super::inherited), and the host has not found
+//! its file missing or wrong. Nothing else has a say: no failed read, cancel, verdict or position. What the host has no
+//! use for is only [waived](crate::polls::Holdings::is_settled), which decides this node's own "ready" and nothing else.
+//!
+//! `docs/guarantees.md` lists what each answer rests on.
+
+use std::cmp::Reverse;
+
+use rhizome_link::Time;
+use rhizome_multicast::config::READY_WINDOW;
+use rhizome_wire::header::SignedHeader;
+use rhizome_wire::names::{BlockName, Height};
+
+use super::Table;
+use super::inherited::Heirloom;
+
+impl Table {
+    /// Whether this very block is stored.
+    pub fn is_stored(&self, name: BlockName) -> bool {
+        self.listed(name.height)
+            .is_some_and(|entry| entry.is_stored() && entry.header.name() == name)
+            || self.inherited.get(name).is_some_and(|block| !block.is_lost)
+    }
+
+    /// The host has found a block's file missing or wrong.
+    pub fn handle_lost(&mut self, name: BlockName) {
+        self.inherited.set_lost(name, true);
+        if let Some(entry) =
+            self.listed_mut(name.height).filter(|entry| entry.header.name() == name)
+        {
+            entry.is_lost = entry.is_delivered;
+        }
+    }
+
+    /// Other nodes' receipts have confirmed the block at a height.
+    pub fn handle_confirmed(&mut self, height: Height) {
+        if let Some(entry) = self.listed_mut(height) {
+            entry.is_premature = false;
+        }
+    }
+
+    /// Whether an inherited block is stored, and the roster admits it.
+    pub fn offers(&self, block: &Heirloom) -> bool {
+        !block.is_lost && block.header.fields().fits(&self.roster)
+    }
+
+    /// The inherited blocks at heights that have no header yet.
+    pub fn unlisted_inherited(&self) -> impl Iterator<Item = &SignedHeader> {
+        let unlisted =
+            self.inherited.newest_first().filter(|block| self.lacks(block.header.height()));
+        unlisted.filter(|block| self.offers(block)).map(|block| &block.header)
+    }
+
+    /// The heights that answers to polls list as held, highest first: those with a stored block that the roster admits.
+    pub fn held_heights(&self) -> Vec<Height> {
+        let listed = self.newest_first().filter(|entry| entry.is_vote());
+        let inherited = self.inherited.iter().filter(|block| self.offers(block));
+        let all = (listed.map(|entry| (entry.height(), entry.listed_at)))
+            .chain(inherited.map(|block| (block.header.height(), block.stored_at)));
+        let (limit, newest_since) = (self.position.limit(), self.newest_since());
+        let newest = all.filter(|&(height, at)| height <= limit || Some(at) >= newest_since);
+        let mut heights = Vec::from_iter(newest.map(|(height, _)| height));
+        heights.sort_by_key(|&height| Reverse(height));
+        heights.dedup();
+        heights
+    }
+
+    /// Since when the newest blocks have come, if they all have since the horizon last fell. A position that was far
+    /// too high may have left older ones beyond it, which an asker would take for the newest for ever.
+    fn newest_since(&self) -> Option<Time> {
+        let (limit, fell_at) =
+            Some(self.horizon).filter(|horizon| horizon.0 <= self.position.limit())?;
+        let counted = self.within(Height::ZERO..=limit).rev().filter(|entry| entry.counts());
+        let window = READY_WINDOW.min(self.retain);
+        let times = counted.take(window).map(|entry| entry.listed_at);
+        times.clone().min().filter(|&since| since > fell_at && times.count() == window)
+    }
+
+    /// Notes when the horizon falls.
+    pub fn review_horizon(&mut self, now: Time) {
+        let (limit, (before, fell_at)) = (self.position.limit(), self.horizon);
+        self.horizon = (limit, if limit < before { now } else { fell_at });
+    }
+}
