@@ -3,7 +3,7 @@
 //! Invariants:
 //! - Each ticket opens one session, once, and a process's tickets start at a random number. So no part of an
 //!   earlier session is ever taken, whichever end has restarted.
-//! - The unfinished votes need at most [`WINDOW`] shards together.
+//! - The unfinished votes need at most a [`window`](shards::window) of shards together.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,7 +15,7 @@ use super::packet::{
     Label, MAX_RECEIPTS, Packet, Part, Receipts, Session, ShortKey, Tally, Welcome,
 };
 use super::ration::Ration;
-use super::shards::{self, Shape, WINDOW};
+use super::shards::{self, LEAST_WINDOW, Shape};
 use super::vote::Topic;
 
 /// How long a receipt waits for others to share its datagram.
@@ -27,6 +27,8 @@ pub struct Inbound {
     /// When that ticket was first used, or else when this process started.
     since: Time,
     ration: Ration,
+    /// See [`window`](shards::window).
+    pub window: usize,
     open: Option<Box<Open>>,
 }
 
@@ -52,7 +54,13 @@ struct Unfinished {
 impl Inbound {
     pub fn new(started: Time, random: u64) -> Inbound {
         // Tickets never wrap, so none is 0.
-        Inbound { ticket: random >> 1, since: started, ration: Ration::for_receiving(), open: None }
+        Inbound {
+            ticket: random >> 1,
+            since: started,
+            ration: Ration::for_receiving(),
+            window: LEAST_WINDOW,
+            open: None,
+        }
     }
 
     fn is_open_to(&self, run: u64) -> bool {
@@ -107,7 +115,8 @@ impl Inbound {
         }
         open.unfinished.insert(number, vote);
         // An honest sender exceeds the window only once it has given up its oldest votes.
-        while open.unfinished.values().map(|vote| vote.shape.needed()).sum::<usize>() > WINDOW {
+        while open.unfinished.values().map(|vote| vote.shape.needed()).sum::<usize>() > self.window
+        {
             open.unfinished.pop_first();
         }
         Ok(None)

@@ -13,7 +13,8 @@ use rhizome_link::Time;
 
 use super::gauge::{Gauge, parts_for};
 use super::packet::{Label, Packet, Part, Receipts, Session, Welcome};
-use super::shards::{Shards, WINDOW};
+use super::ration::{self, Ration};
+use super::shards::{LEAST_WINDOW, Shards};
 
 /// A vote is given up after this long.
 const LIFETIME: Duration = Duration::from_secs(10);
@@ -23,18 +24,26 @@ const MAX_PENDING: usize = 1024;
 const SPREAD: Duration = Duration::from_millis(60);
 /// The time between the parts of a coded vote, which makes about 90 Mbit/s.
 const CODED_GAP: Duration = Duration::from_micros(100);
-/// While the member is silent a vote's last parts go one at a time, so that no outage uses them up within its lifetime.
+/// How many shards the coded votes that are in their first rounds may need together. Each adds to the rate.
+const MAX_STARTING: usize = LEAST_WINDOW;
+/// What the coded votes that await their receipts may [cost](ration::cost) together: both rations, for a round trip of 1 s.
+const MAX_IN_FLIGHT: usize = 600 << 10;
+/// While no receipt speaks of a vote, its last parts go one at a time. So neither an outage nor the member's used-up
+/// ration exhausts them within its lifetime.
 const RESERVE: usize = 40;
 /// A member that leaves packets unanswered for this long is sought by every way.
 const SEEK_AFTER: Duration = Duration::from_millis(700);
 /// After this long it is sent nothing but hellos.
 const ABSENT_AFTER: Duration = Duration::from_secs(2);
 
-/// Votes of one shard go before coded ones.
+/// Votes of one shard go before coded ones. *Extra* parts are those that were not charged to the uplink when their vote
+/// was taken on. They wait for room in lanes of their own, so that they hold up no other part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     Small,
+    SmallExtra,
     Coded,
+    CodedExtra,
 }
 
 struct Pending {
@@ -46,10 +55,26 @@ struct Pending {
     /// When the next part is due.
     due: Time,
     sent: usize,
+    /// How many more parts are not [extra](Lane).
+    prepaid: usize,
+    /// When the first part since the last receipt for this vote left, or [`Time::MAX`].
+    unanswered_since: Time,
+    has_had_a_round: bool,
     /// The parts that are left of this round, and the time between them.
     round: (usize, Duration),
     /// How many shards the next round must bring. With no word from the member that is 1, to draw a receipt.
     lacking: usize,
+}
+
+impl Pending {
+    fn lane(&self) -> Lane {
+        match (self.shards.shape.is_coded(), self.prepaid) {
+            (false, 1..) => Lane::Small,
+            (false, 0) => Lane::SmallExtra,
+            (true, 1..) => Lane::Coded,
+            (true, 0) => Lane::CodedExtra,
+        }
+    }
 }
 
 pub struct Outbound {
@@ -57,6 +82,10 @@ pub struct Outbound {
     next_vote: u32,
     next_serial: u32,
     pending: VecDeque<Pending>,
+    /// See [`window`](super::shards::window).
+    pub window: usize,
+    /// Keeps a backlog within what the member takes.
+    pace: Ration,
     gauge: Gauge,
     last_stamp: u64,
     /// The newest stamp that an answer has repeated.
@@ -74,6 +103,8 @@ impl Outbound {
             next_vote: 0,
             next_serial: 0,
             pending: VecDeque::new(),
+            window: LEAST_WINDOW,
+            pace: Ration::for_pacing(),
             gauge: Gauge::default(),
             last_stamp: 0,
             last_echo: 0,
@@ -82,16 +113,23 @@ impl Outbound {
         }
     }
 
-    pub fn push(&mut self, now: Time, shards: Arc<Shards>) {
+    /// Takes on a vote, of which so many parts are `prepaid`.
+    pub fn push(&mut self, now: Time, shards: Arc<Shards>, prepaid: usize) {
         if self.pending.is_empty() {
             self.hurry();
         } else if self.pending.len() == MAX_PENDING {
             self.pending.pop_front();
         }
-        self.enqueue(now, shards, now + LIFETIME, 0);
+        self.enqueue(now, shards, now + LIFETIME, (0, prepaid));
     }
 
-    fn enqueue(&mut self, now: Time, shards: Arc<Shards>, expires: Time, sent: usize) {
+    fn enqueue(
+        &mut self,
+        now: Time,
+        shards: Arc<Shards>,
+        expires: Time,
+        (sent, prepaid): (usize, usize),
+    ) {
         self.pending.push_back(Pending {
             lacking: shards.shape.needed(),
             shards,
@@ -100,6 +138,9 @@ impl Outbound {
             first_sent: Time::MAX,
             due: now,
             sent,
+            prepaid,
+            unanswered_since: Time::MAX,
+            has_had_a_round: false,
             round: (0, Duration::ZERO),
         });
         self.next_vote = self.next_vote.wrapping_add(1);
@@ -161,17 +202,29 @@ impl Outbound {
         if self.session.ticket == 0 || now >= self.unanswered_since + ABSENT_AFTER {
             return None;
         }
-        let (is_coded, mut needed) = (lane == Lane::Coded, 0);
+        let is_coded = matches!(lane, Lane::Coded | Lane::CodedExtra);
+        let (mut starting, mut needed, mut cost) = (0, 0, 0);
         // The member takes a vote that is far behind the newest for a replay, and would confirm it unread.
         let oldest = self.pending.front()?.number;
         let is_near = |vote: &&Pending| vote.number.wrapping_sub(oldest) < MAX_PENDING as u32;
         let votes = self.pending.iter().take_while(is_near).zip(0..);
-        let of_lane = votes.filter(|(vote, _)| vote.shards.shape.is_coded() == is_coded);
-        let in_window = of_lane.take_while(|(vote, _)| {
-            needed += vote.shards.shape.needed();
-            !is_coded || needed <= WINDOW
+        let of_kind = votes.filter(|(vote, _)| vote.shards.shape.is_coded() == is_coded);
+        let in_window = of_kind.take_while(|(vote, _)| {
+            let shape = vote.shards.shape;
+            starting += if vote.has_had_a_round { 0 } else { shape.needed() };
+            needed += shape.needed();
+            cost += ration::cost(shape);
+            !is_coded
+                || (starting <= MAX_STARTING && needed <= self.window && cost <= MAX_IN_FLIGHT)
         });
-        in_window.map(|(vote, place)| (vote.due, place)).min()
+        let due = |vote: &Pending| match vote.first_sent {
+            Time::MAX => vote.due.max(self.pace.ready_at(vote.shards.shape)),
+            _ => vote.due,
+        };
+        in_window
+            .filter(|(vote, _)| vote.lane() == lane)
+            .map(|(vote, place)| (due(vote), place))
+            .min()
     }
 
     /// The lane's next part, as a packet's bytes, if one is due.
@@ -193,12 +246,18 @@ impl Outbound {
         let part = Part { serial, vote: vote.number, shape, index: index as u16, shard };
         let packet = Packet::Part(label, part).to_vec();
 
-        vote.first_sent = vote.first_sent.min(now);
+        if vote.first_sent == Time::MAX {
+            vote.first_sent = now;
+            self.pace.take(now, shape);
+        }
+        vote.unanswered_since = vote.unanswered_since.min(now);
         vote.sent += 1;
+        vote.prepaid = vote.prepaid.saturating_sub(1);
         vote.round.0 -= 1;
+        vote.has_had_a_round |= vote.round.0 == 0;
         vote.due =
             if vote.round.0 == 0 { now + self.gauge.patience() } else { vote.due + vote.round.1 };
-        let is_silent = now - self.unanswered_since > SPREAD + self.gauge.patience();
+        let is_silent = now - vote.unanswered_since > SPREAD + self.gauge.patience();
         // Twice what the highest loss calls for. A member that lies in its receipts gets no more.
         match 5 * shape.needed() + 20 + RESERVE - vote.sent {
             0 => drop(self.pending.remove(place)),
@@ -234,7 +293,7 @@ impl Outbound {
         let clear_since = now - welcome.clear_for / 8 * 7;
         for vote in std::mem::take(&mut self.pending) {
             if vote.first_sent > clear_since {
-                self.enqueue(now, vote.shards, vote.expires, vote.sent);
+                self.enqueue(now, vote.shards, vote.expires, (vote.sent, vote.prepaid));
             }
         }
     }
@@ -261,6 +320,7 @@ impl Outbound {
             } else if is_newest {
                 let vote = &mut self.pending[place];
                 vote.lacking = vote.shards.shape.needed().min(lacking.into());
+                vote.unanswered_since = Time::MAX;
             }
         }
         confirmed
@@ -274,11 +334,12 @@ mod tests {
 
     #[test]
     fn votes_wait_before_they_are_so_far_ahead_of_a_lost_one_that_it_looks_replayed() {
-        let (mut outbound, topic, now) = (Outbound::new(1), "test".parse().unwrap(), Time::ZERO);
+        let (mut outbound, topic) = (Outbound::new(1), "test".parse().unwrap());
         outbound.session.ticket = 1;
         let shards = Arc::new(Shards::new(Shape::of(&topic, b"a").unwrap(), &topic, b"a"));
-        let mut is_sent = |number| {
-            outbound.push(now, shards.clone());
+        let mut is_sent = |number: u32| {
+            let now = crate::fixtures::at(number.into());
+            outbound.push(now, shards.clone(), 1);
             let is_sent = outbound.poll_part(now, Lane::Small, 0.0).is_some();
             let lacking = vec![(number, u8::from(number == 0))];
             let label = outbound.label(now);

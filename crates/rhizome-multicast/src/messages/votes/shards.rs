@@ -6,15 +6,21 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::vote::{MAX_VOTE_LEN, Topic};
+use super::vote::{MAX_COMMITTEE, MAX_VOTE_LEN, Topic};
 
 /// A part with this much, inside a relay's packet, fits an IPv6 packet of 1,280 bytes.
 const MAX_SHARD_LEN: usize = 960;
 const MAX_LEN: usize = 1 + Topic::MAX_LEN + MAX_VOTE_LEN;
 /// How many shards a coded vote has for each that it needs. A round at the highest loss repeats none.
 const EXPANSION: usize = 4;
-/// How many shards the coded votes that are under way between two members may need together.
-pub const WINDOW: usize = 2 * MAX_LEN.div_ceil(MAX_SHARD_LEN);
+/// The [`window`] in the largest committee: two of the longest votes.
+pub const LEAST_WINDOW: usize = 2 * MAX_LEN.div_ceil(MAX_SHARD_LEN);
+
+/// How many shards the coded votes that are under way between two of so many members may need together. A node's
+/// senders share the memory that those of the largest committee would have.
+pub fn window(members: usize) -> usize {
+    (LEAST_WINDOW * MAX_COMMITTEE / members).min(5 * LEAST_WINDOW)
+}
 
 /// How a vote of some length is cut up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

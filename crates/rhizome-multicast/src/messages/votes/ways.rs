@@ -5,7 +5,7 @@
 //!
 //! Invariants:
 //! - A hidden member sends only to the addresses of its links.
-//! - A relay is public, has a link with the packet's sender or its addressee, and cannot read the packet.
+//! - A relay cannot read the packet. It has a link with the packet's sender or its addressee, and with both if it is hidden.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -201,7 +201,8 @@ impl Ways {
     pub fn seek(&mut self, now: Time, to: PeerId, label: Label, node: &mut Surroundings<'_>) {
         let (key, me, hello) = (node.short_key(to), node.around.me, Cargo::Hello(label));
         let claims = self.hops.iter().filter(|(_, hop)| hop.neighbours.contains(&key));
-        let relays = Vec::from_iter(claims.map(|(&id, _)| id).filter(|&id| node.is_public(id)));
+        let can_relay = |&id: &PeerId| node.is_public(id) || node.link(id).is_some();
+        let relays = Vec::from_iter(claims.map(|(&id, _)| id).filter(can_relay));
         let sentries = Vec::from_iter(node.neighbours().filter(|&id| node.is_public(id)));
 
         self.send_straight(now, to, hello, node);
@@ -216,7 +217,7 @@ impl Ways {
                 place.map(|place| among[place])
             };
             let way = match (pick(&sentries, *turn / relays.len().max(1)), pick(&relays, *turn)) {
-                (_, Some(relay)) if node.is_public(me) || sentries.contains(&relay) => {
+                (_, Some(relay)) if node.is_public(me) || node.link(relay).is_some() => {
                     Way::Through(relay, None)
                 }
                 _ if node.is_public(me) => continue,
@@ -241,6 +242,7 @@ impl Ways {
         let (sender, addressee) = (node.find(head.from)?, node.find(head.to)?);
         let is_for_neighbour = from == sender && node.link(sender).is_some();
         let (next, other) = match other {
+            None if is_for_neighbour && node.link(addressee).is_some() => (addressee, None),
             _ if !node.is_public(node.around.me) => return Err(Dropped::Stranger),
             _ if is_for_neighbour => (other.unwrap_or(addressee), None),
             None if node.link(addressee).is_some() => (addressee, (from != sender).then_some(from)),

@@ -1,3 +1,4 @@
+mod load;
 mod net;
 mod third_parties;
 
@@ -176,6 +177,28 @@ fn hidden_members_speak_only_to_their_sentries_and_outlive_one_of_two() {
 }
 
 #[test]
+fn a_hidden_member_relays_between_its_pins_and_to_nobody_else() {
+    for hidden in [&[0, 1, 2][..], &[0, 1]] {
+        let mut net = Net::new(3, hidden, 0.1);
+        [1, 2].into_iter().for_each(|pin| net.link(0, pin));
+        net.send(2, Some(1), b"to one that has never spoken").unwrap();
+        net.run(4000);
+        assert_eq!(net.got(1).len(), 1);
+        assert_all_reach_all(&mut net, &[0, 1, 2]);
+        assert!(net.log.iter().all(|&(from, to, _)| from.min(to) == 0));
+    }
+}
+
+/// See `journal/bugs/rc7-messages-between-hidden-members.md`.
+#[test]
+#[should_panic(expected = "node 0 got")]
+fn a_member_behind_a_hidden_one_reaches_all() {
+    let mut net = Net::new(4, &[2, 3], 0.0);
+    (0..3).for_each(|node| net.link(node, node + 1));
+    assert_all_reach_all(&mut net, &[0, 1, 2, 3]);
+}
+
+#[test]
 fn a_sentry_that_passes_on_hellos_and_drops_parts_is_left_for_the_other() {
     for hostile in [1, 2] {
         let mut net = Net::new(4, &[3], 0.0);
@@ -240,12 +263,16 @@ fn a_member_that_ignores_its_ration_gets_no_more_through_and_fills_no_memory() {
 #[test]
 fn a_member_that_always_says_that_it_lacks_everything_is_given_up() {
     let (mut outbound, topic, data) = (Outbound::new(1), "t".parse().unwrap(), [0; MAX_VOTE_LEN]);
-    outbound.push(at(0), Arc::new(Shards::new(Shape::of(&topic, &data).unwrap(), &topic, &data)));
+    outbound.push(
+        at(0),
+        Arc::new(Shards::new(Shape::of(&topic, &data).unwrap(), &topic, &data)),
+        69,
+    );
     let welcome = packet::Welcome { ticket: 1, clear_for: Duration::ZERO, neighbours: Vec::new() };
     outbound.handle_welcome(at(0), &welcome);
     let mut sent = 0;
     for ms in 1..30_000 {
-        while outbound.poll_part(at(ms), Lane::Coded, 0.0).is_some() {
+        while LANES.iter().any(|&lane| outbound.poll_part(at(ms), lane, 0.0).is_some()) {
             sent += 1;
         }
         let label = outbound.label(at(ms));

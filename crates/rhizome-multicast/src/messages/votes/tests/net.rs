@@ -39,6 +39,7 @@ pub struct Net {
     pub nodes: Vec<Node>,
     pub ms: u64,
     pub loss: f64,
+    pub one_way_ms: u64,
     /// Nothing gets from the first of a pair to the second.
     pub cuts: BTreeSet<(usize, usize)>,
     /// Every datagram so far, lost or not.
@@ -69,7 +70,7 @@ impl Net {
         let public = config_among(PeerId(0), count);
         let entry = |id: PeerId| {
             if hidden.contains(&id.0) {
-                Member::relay(&identity(id), MemberAddress::default())
+                Member { address: MemberAddress::default(), ..public.roster.member(id).clone() }
             } else {
                 public.roster.member(id).clone()
             }
@@ -94,6 +95,7 @@ impl Net {
             nodes: roster.ids().map(node).collect(),
             ms: 0,
             loss,
+            one_way_ms: ONE_WAY_MS,
             cuts: BTreeSet::new(),
             log: Vec::new(),
             expendable: 0,
@@ -165,7 +167,7 @@ impl Net {
                     let is_lost =
                         self.rng.random_bool(self.loss) || self.cuts.contains(&(from, to));
                     if !is_lost && datagram.len() <= sender.longest_sent {
-                        self.flying.push_back((self.ms + ONE_WAY_MS, (from, to, datagram)));
+                        self.flying.push_back((self.ms + self.one_way_ms, (from, to, datagram)));
                     }
                 }
                 assert!(sender.votes.poll_timeout() > now, "a driver would spin");

@@ -1,0 +1,60 @@
+//! A sender that comes near its rations.
+
+use std::ops::Range;
+
+use super::*;
+
+/// Node 0 sends a vote in each interval, to all and to node 1 in turn.
+fn vote_steadily(net: &mut Net, numbers: Range<u32>, len: usize, interval_ms: u64) {
+    for number in numbers {
+        net.send(0, (number % 2 == 0).then_some(1), &numbered(number, len)).unwrap();
+        net.run(interval_ms);
+    }
+}
+
+/// Those of these votes that node 1 never gets.
+fn lost(net: &mut Net, numbers: Range<u32>) -> Vec<u32> {
+    net.run(11_000);
+    let got = net.got(1);
+    numbers
+        .filter(|number| !got.iter().any(|vote| vote.starts_with(&number.to_be_bytes())))
+        .collect()
+}
+
+#[test]
+fn votes_that_follow_an_outage_arrive_though_its_backlog_exceeds_the_receivers_ration() {
+    for (loss, interval_ms, outage_ms) in [(0.2, 19, 6000), (0.0, 17, 6000), (0.3, 19, 9000)] {
+        let (mut net, healed) = (Net::new(2, &[], loss), 100 + (outage_ms / interval_ms) as u32);
+        net.one_way_ms = 1;
+        vote_steadily(&mut net, 0..100, 1200, interval_ms);
+        net.isolate(1);
+        vote_steadily(&mut net, 100..healed, 1200, interval_ms);
+        net.cuts.clear();
+        vote_steadily(&mut net, healed..1200, 1200, interval_ms);
+        assert_eq!(lost(&mut net, healed..1200), [0; 0], "at {loss}");
+    }
+}
+
+#[test]
+fn the_largest_votes_keep_up_with_both_rations_on_a_long_path() {
+    for (loss, one_way_ms) in [(0.0, 175), (0.3, 175), (0.1, 300)] {
+        let mut net = Net::new(2, &[], loss);
+        net.one_way_ms = one_way_ms;
+        vote_steadily(&mut net, 0..400, 65_000, 135);
+        assert_eq!(lost(&mut net, 0..400), [0; 0], "at {loss}");
+    }
+}
+
+#[test]
+fn repeats_to_members_that_have_died_keep_to_the_share_and_hold_no_other_vote_up() {
+    let mut net = Net::new(13, &[], 0.0);
+    net.one_way_ms = 1;
+    vote_steadily(&mut net, 0..500, 900, 2);
+    (5..13).for_each(|node| net.isolate(node));
+    let before = net.nodes[0].votes.counters.bytes;
+    vote_steadily(&mut net, 500..1500, 900, 2);
+    let bits_per_s = (net.nodes[0].votes.counters.bytes - before) * 8 / 2;
+    let uplink = net.nodes[0].around.congestion.uplink_rate();
+    assert!(bits_per_s <= uplink / 2, "{bits_per_s} of {uplink}");
+    assert_eq!(net.got(1).len(), 1500);
+}
