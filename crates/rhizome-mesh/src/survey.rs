@@ -141,6 +141,24 @@ impl Survey {
         complete.map(|(&member, progress)| (member, &progress.sheet))
     }
 
+    /// Takes the names that a member has since pruned off its complete sheet. Returns whether its floor has risen.
+    pub fn raise_floor(&mut self, member: PeerId, floor: Height) -> bool {
+        let complete =
+            self.asked.get_mut(&member).filter(|progress| progress.lacking().next().is_none());
+        let Some(Progress { sheet, .. }) = complete.filter(|it| it.sheet.floor < floor) else {
+            return false;
+        };
+        sheet.names.retain(|&height, _| height > floor);
+        sheet.further.retain(|name| name.height > floor);
+        (sheet.floor, sheet.floors) = (floor, Vec::new());
+        true
+    }
+
+    /// A request whose answer has only the member's floor, and is no page of its sheet.
+    pub fn floor_request(&self) -> NamesRequest {
+        NamesRequest::new(self.stamp.wrapping_add(1), Height::MAX..=Height::MAX)
+    }
+
     /// Drops what a member has said, so that it is asked again from the top.
     pub fn forget(&mut self, member: PeerId) {
         self.asked.remove(&member);

@@ -27,6 +27,8 @@ use crate::table::Table;
 
 /// A sheet that has not sufficed for this long is asked for again, since its blocks may be gone.
 const RENEW_AFTER: Duration = Duration::from_secs(10);
+/// On a fast chain the sources prune blocks before this node can fetch them, so it asks this often how far they have.
+const FLOORS_EVERY: Duration = Duration::from_secs(1);
 /// A few liars must not make a witness close heights that the chain has yet to reach. But an honest member may be alone
 /// with a block there, so the witness closes this many such heights if other members have not come for this long.
 const MAX_UNATTESTED: u64 = 256;
@@ -38,6 +40,7 @@ pub(super) struct Copy {
     survey: Survey,
     legacy: Option<Legacy>,
     began: Time,
+    floors_at: Time,
     /// When each sheet was first seen complete.
     completed_at: BTreeMap<PeerId, Time>,
     /// What the complete sheets add up to, for each way by which they are enough.
@@ -52,7 +55,16 @@ impl Copy {
     pub fn new(now: Time, stamp: u64, floor: Height, legacy: Option<Legacy>) -> Copy {
         let survey = Survey::new(stamp, floor.plus(1)..=Height::MAX);
         let (completed_at, estates, owed, possible_at) = Default::default();
-        Copy { survey, legacy, began: now, completed_at, estates, owed, possible_at }
+        Copy {
+            survey,
+            legacy,
+            began: now,
+            floors_at: now,
+            completed_at,
+            estates,
+            owed,
+            possible_at,
+        }
     }
 
     /// See [`Legacy::members`].
@@ -78,12 +90,20 @@ impl Copy {
             self.completed_at.remove(&member);
             self.estates.clear();
         }
-        self.survey.poll_round(now, members.keys().copied())
+        let mut requests = self.survey.poll_round(now, members.keys().copied());
+        if self.owed.count > 0 && now - self.floors_at >= FLOORS_EVERY {
+            self.floors_at = now;
+            requests.extend(
+                self.survey.sheets().map(|(member, _)| (member, self.survey.floor_request())),
+            );
+        }
+        requests
     }
 
     pub fn handle_names(&mut self, from: PeerId, page: &Names) {
+        let before = self.survey.sheets().count();
         self.survey.handle_names(from, page);
-        if self.survey.sheets().any(|(member, _)| member == from) {
+        if self.survey.raise_floor(from, page.floor) || self.survey.sheets().count() != before {
             self.estates.clear();
         }
     }

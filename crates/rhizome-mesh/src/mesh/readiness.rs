@@ -162,17 +162,16 @@ impl<B: Backend> Mesh<B> {
     pub(super) fn review_skips(&mut self, now: Time) {
         let lacked_quorum = self.table.lacks_quorum();
         let needs_quorum = self.table.has_overdue_skip() && self.table.roster().has_epochs();
-        self.table.set_lacks_quorum(now, needs_quorum && !self.polls.seek_quorum(now));
+        // The deciding vote may be this node's own.
+        let is_returning = self.epochs.post().phase == Phase::Returning;
+        self.table
+            .set_lacks_quorum(now, needs_quorum && (is_returning || !self.polls.seek_quorum(now)));
         if lacked_quorum && !self.table.is_full() {
             self.reconsider_headers(now);
         }
         let Mesh { skip_survey, polls, epochs, table, .. } = self;
         for (member, request) in skip_survey.handle_upkeep(now, polls, epochs.closed(), table) {
             self.multicast.ask(now, member, &Frame::NamesRequest(request));
-        }
-        // The deciding vote may be this node's own.
-        if epochs.post().phase == Phase::Returning && table.awaited_skip().is_some() {
-            table.set_awaits_absent(true);
         }
     }
 
