@@ -3,8 +3,8 @@
 use rhizome_mesh::{Admission, NotReady, Positions, Schedule};
 
 use crate::custody::{confirm_all, judge, name};
-use crate::epochs::running;
-use crate::net::{Net, members, roster};
+use crate::epochs::{cut_off, running, staked};
+use crate::net::{Net, bytes, members, roster};
 
 fn four() -> Net {
     running(4, roster(members(4, 1), Schedule::Any))
@@ -56,4 +56,26 @@ fn nor_do_witnesses_whose_horizon_has_fallen() {
     assert!(!net.run_until(20_000, |net| is_ready_without(net, 3, 60)));
     net.tell(0..4, 60);
     assert!(net.run_until(20_000, |net| net.is_ready(3)) && !is_ready_without(&net, 3, 60));
+}
+
+/// Of two producers, both must name a height for it to be entered at a node whose host has leapt over it.
+#[test]
+fn old_blocks_at_heights_that_the_position_passed_over_keep_no_confirmed_one_out() {
+    let mut net = Net::new(5, staked(5, 0..5).with_positions(Positions::Given));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 64);
+    net.start_all();
+    for last in [70, 140] {
+        cut_off(&mut net, [1]);
+        for height in last - 69..=last {
+            assert_eq!(net.publish(0, height, bytes(height, 1000, 0)), Ok(()));
+            net.tell([0, 2, 3, 4], height);
+            net.run(300);
+        }
+        assert!(net.confirm(0, last).is_safe());
+        net.run(6000);
+        cut_off(&mut net, []);
+        net.tell([1], last);
+        assert!(net.run_until(60_000, |net| net.is_ready(1)), "not ready at {last}");
+        assert_eq!(net.undelivered(1, last - 63..=last), 0);
+    }
 }

@@ -12,6 +12,8 @@ use rhizome_wire::names::Height;
 
 use super::Mesh;
 use crate::judge::Judge;
+use crate::polls::Holdings;
+use crate::table::retention::Room;
 
 impl<B: Backend> Mesh<B> {
     /// Says that the consensus has reached this height. The position never goes back. Headers
@@ -71,9 +73,12 @@ impl<B: Backend> Mesh<B> {
         out.events.extend(self.bulletins.poll_save(now).map(Event::Bulletins));
         let has_moved = table.enter(named) | table.follow_members(newest, lead);
         table.review_horizon(now);
-        if self.gate.show_inherited(table, |height| self.inventories.is_gone(now, height))
-            || has_moved
-        {
+        let is_crowded = self.gate.put_off().next().is_some() && Room::of(table).is_crowded(table);
+        let own = Holdings { table, gate: &self.gate };
+        let held = if is_crowded { self.polls.widely_held(&own) } else { Default::default() };
+        let has_more_places = !held.is_subset(&table.widely_held);
+        table.widely_held = held;
+        if self.gate.show_inherited(table) || has_moved || has_more_places {
             self.reconsider_headers(now);
         }
     }

@@ -192,6 +192,17 @@ impl Read {
         self.voters.values().flat_map(|voter| voter.needed(own)).collect()
     }
 
+    /// The newest of the heights that enough members hold to [lead](Panel::can_lead) this node.
+    pub fn widely_held(&self, own: &Holdings<'_>) -> BTreeSet<Height> {
+        let held = |voter: &Voter| Some(Spans::from_iter(voter.latest.as_ref()?.held.clone()));
+        let lists = Vec::from_iter(
+            self.voters.iter().filter_map(|(key, voter)| Some((*key, held(voter)?))),
+        );
+        let mut spans = spans::exactly_listed_by(&lists, |holds| self.panel.can_lead(holds));
+        spans.reverse();
+        own.newest(&spans).collect()
+    }
+
     /// On whose word this node is up to date as of `since`, if it is.
     pub fn word_since(&self, since: Time, asker: &Asker) -> Option<Word> {
         if since > self.ended_at {
