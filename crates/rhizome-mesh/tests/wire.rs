@@ -256,6 +256,12 @@ fn epoch_vectors() -> Vec<(&'static str, Vec<u8>)> {
     ])
 }
 
+/// A release that does not know these ignores them, so they need no version.
+fn optional_vectors() -> Vec<(&'static str, Vec<u8>)> {
+    let name = rhizome_mesh::BlockName { height: Height(7), hash: [4; 32].into() };
+    written([("doubt", Frame::Doubt { name, expected_ms: 8 })])
+}
+
 fn written<const N: usize>(frames: [(&'static str, Frame<'_>); N]) -> Vec<(&'static str, Vec<u8>)> {
     let written = frames.map(|(name, frame)| {
         let bytes = frame.to_vec();
@@ -268,7 +274,7 @@ fn written<const N: usize>(frames: [(&'static str, Frame<'_>); N]) -> Vec<(&'sta
 #[test]
 fn frames_are_as_the_document_says() {
     let document: String = PROTOCOL.split_whitespace().collect();
-    for (name, bytes) in [vectors(), epoch_vectors()].concat() {
+    for (name, bytes) in [vectors(), epoch_vectors(), optional_vectors()].concat() {
         let line = format!("{name}:{};", hex::encode(bytes));
         assert!(document.contains(&line), "docs/protocol.md lacks\n{line}");
     }

@@ -354,6 +354,7 @@ impl Neighbours {
             | Frame::Adverts(_)
             | Frame::Inventory(_)
             | Frame::Fingerprints(_)
+            | Frame::Doubt { .. }
             | Frame::Unknown { .. } => true,
         }
     }

@@ -116,7 +116,8 @@ impl<H: Host> Transport<H> {
 
     /// That very block, from the host or any member in reach, whatever the position, the judge or
     /// another block for its height. If it is on its way, this waits for it. Only the hash vouches for
-    /// the block: its header may be of a former member, or of anyone who had the bytes.
+    /// the block: its header may be of a former member, or of anyone who had the bytes. The search ends once
+    /// all its callers have gone.
     pub async fn fetch(&self, name: BlockName) -> Result<Block, FetchError> {
         let answer = self.ask(move |driver| driver.fetch(name)).await?;
         Ok(answer.await.map_err(|_| Stopped)??)

@@ -379,7 +379,7 @@ fn a_pause_does_not_use_up_the_wait_for_a_proof() {
 
 /// The witnesses' word on its last height lets a producer sign, and may come before their answers to its polls.
 #[test]
-fn a_producer_that_signs_before_it_is_ready_causes_only_the_gap_across_its_restart() {
+fn a_producer_that_signs_before_it_is_ready_causes_no_gap() {
     let mut net = Net::new(8, roster(members(8, 1), TURNS));
     net.start_all();
     chain(&mut net, (1..20).step_by(2), 50, &[]);
@@ -393,7 +393,22 @@ fn a_producer_that_signs_before_it_is_ready_causes_only_the_gap_across_its_resta
     chain(&mut net, (101..500).step_by(2), 50, &[]);
     net.run(5000);
     assert!(net.nodes[7].disk.floor > 110);
-    assert_eq!(net.nodes[7].disk.gaps, [(20, 20)]);
+    assert_eq!(net.nodes[7].disk.gaps, []);
+}
+
+#[test]
+fn a_skip_across_a_restart_or_a_cut_of_its_producer_is_no_gap() {
+    for is_restarted in [false, true] {
+        let mut net = Net::new(4, roster(members(4, 1), TURNS));
+        net.start_all();
+        chain(&mut net, 1..=10, 50, &[]);
+        net.nodes[0].side = 1;
+        net.run(8000);
+        net.nodes[0].side = 0;
+        restart(&mut net, 0..usize::from(is_restarted));
+        chain(&mut net, 20..=220, 50, &[]);
+        assert!(net.nodes.iter().all(|node| node.disk.floor > 20 && node.disk.gaps.is_empty()));
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::event::{Event, Fetched, NoBlock, ReplyPath};
+use rhizome_multicast::event::{Block, Event, Fetched, NoBlock, ReplyPath};
 use rhizome_multicast::job::Task;
 use rhizome_multicast::multicast::Multicast;
 use rhizome_multicast::score::Observation;
@@ -19,7 +19,7 @@ use crate::answers;
 use crate::canvass::Own;
 use crate::epochs::Epochs;
 use crate::polls::{Holdings, OWN_TURN};
-use crate::search::Forged;
+use crate::search::{Dropped, Forged};
 use crate::table::Table;
 
 impl<B: Backend> Mesh<B> {
@@ -40,6 +40,26 @@ impl<B: Backend> Mesh<B> {
             self.table.resume(now, &header, &mut self.multicast);
         }
         self.searches.begin(now, name, &self.multicast.transfers);
+        self.search(now, name);
+    }
+
+    /// Says that nobody waits for the answers to [`fetch`](Mesh::fetch) for this block any more. They do not come.
+    pub fn abandon_fetch(&mut self, now: Time, name: BlockName) {
+        self.searches.abandon(now, name);
+    }
+
+    /// Like [`handle_loaded`](Mesh::handle_loaded), for a block from an archive, which the host may never have delivered.
+    /// It goes the way of one that has come from a neighbour.
+    pub fn handle_archived(&mut self, now: Time, block: Block) {
+        let (name, asker) = (block.name(), self.searches.reader(block.name()));
+        if name.height <= self.table.floor() || self.table.held(name).is_some() {
+            return self.handle_loaded(now, name, Some(block));
+        }
+        if block.is_whole() && self.searches.contains(name) {
+            self.table.load(now, block, asker, &mut self.multicast);
+        }
+        self.loads.end(name);
+        self.searches.handle_loaded(now, name, None);
         self.search(now, name);
     }
 
@@ -90,8 +110,17 @@ impl<B: Backend> Mesh<B> {
     }
 
     pub(super) fn handle_query(&mut self, now: Time, from: Sender, query: Query) {
-        match self.searches.handle_query::<B>(now, &self.multicast.config, from, query) {
-            Ok(()) => self.search(now, query.name),
+        let (name, holds) = (query.name, self.table.held(query.name).is_some());
+        match self.searches.handle_query::<B>(now, &self.multicast.config, from, query, holds) {
+            Ok(dropped) => {
+                let uplink = &mut self.multicast.out.uplink;
+                if let Some(Dropped { expected_ms }) = dropped
+                    && uplink.allow_reply(now, from.slot)
+                {
+                    uplink.queue_control(from.id, &Frame::Doubt { name, expected_ms });
+                }
+                self.search(now, name);
+            }
             Err(Forged) => self.cut_off_forger(now, from.id),
         }
     }
@@ -100,7 +129,8 @@ impl<B: Backend> Mesh<B> {
         let Ok(header) = SignedHeader::parse(header) else {
             return self.observe(now, from.id, Observation::Malformed);
         };
-        match self.searches.handle_offer::<B>(&self.multicast.config, from.slot, hops, header) {
+        let offerer = (from.slot, self.multicast.around.neighbours.is_source(from.slot));
+        match self.searches.handle_offer::<B>(&self.multicast.config, offerer, hops, header) {
             Ok(Some(name)) => self.search(now, name),
             Ok(None) => {}
             Err(Forged) => self.cut_off_forger(now, from.id),

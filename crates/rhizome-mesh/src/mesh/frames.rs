@@ -157,8 +157,8 @@ impl<B: Backend> Mesh<B> {
         let is_heeded = neighbours.heeds(slot, &frame)
             || self.searches.heeds_follower(
                 now,
-                slot,
-                &frame,
+                (slot, &frame),
+                self.table.floor(),
                 &self.multicast.transfers,
                 neighbours,
             );
@@ -215,6 +215,10 @@ impl<B: Backend> Mesh<B> {
             Frame::Unknown { .. } => self.observe(now, peer, Observation::Useless),
             Frame::Query(query) => self.handle_query(now, from, query),
             Frame::Offer { hops, header } => self.handle_offer(now, from, hops, header),
+            Frame::Doubt { name, expected_ms } => {
+                self.searches.handle_doubt(now, name, expected_ms);
+                self.search(now, name);
+            }
             Frame::GeneratorsRequest(name) => self.handle_generators_request(now, from, name),
             Frame::Generators(name, generators) => {
                 self.searches.handle_generators(slot, name, generators);

@@ -120,7 +120,6 @@ impl<B: Backend> Mesh<B> {
     }
 
     pub(super) fn review_polls(&mut self, now: Time) {
-        self.review_lapse(now);
         let own = Holdings { table: &self.table, gate: &self.gate };
         self.polls.handle_upkeep(
             now,
@@ -150,13 +149,6 @@ impl<B: Backend> Mesh<B> {
             self.epochs.handle_caught_up(now);
         }
         self.send_polls(now);
-    }
-
-    /// While a producer is out of touch, its operator may give another key its place.
-    pub(super) fn review_lapse(&mut self, now: Time) {
-        if self.polls.is_stale(now) {
-            self.producer.handle_lapse(now);
-        }
     }
 
     pub(super) fn review_skips(&mut self, now: Time) {

@@ -27,6 +27,8 @@ pub(super) const FLOOD_BURST: u32 = 16;
 const CHECKS_PER_SECOND: u32 = 64;
 /// How long a reading of a member's clock is kept, so that a clock that was set back is accepted again.
 const READING_KEPT_FOR: Duration = Duration::from_secs(60);
+/// No neighbour can move this node's clock so far that it would stop.
+const LATEST_MS: u64 = 1 << 62;
 
 /// What a clock showed at a time.
 #[derive(Clone, Copy, Default)]
@@ -39,6 +41,17 @@ impl Reading {
     fn ms_at(self, now: Time) -> u64 {
         self.ms.saturating_add((now - self.at).as_millis() as u64)
     }
+}
+
+/// What becomes of a neighbour's flooded query.
+pub(super) enum Charge {
+    PassOn(Flood),
+    /// The asker is unknown, or has used up its budget.
+    Unpaid,
+    /// The query is a replay, or the asker has restarted with a clock that is behind this time.
+    Stale {
+        expected_ms: u64,
+    },
 }
 
 #[derive(Default)]
@@ -58,8 +71,11 @@ impl Floods {
         self.checks.insert(slot, Budget::per_second(CHECKS_PER_SECOND, CHECKS_PER_SECOND));
     }
 
-    pub fn handle_clock(&mut self, now: Time, unix_time: Duration) {
-        self.own_clock = Reading { ms: unix_time.as_millis() as u64, at: now };
+    /// Moves this node's clock on, and never back: the others would take its queries for replays.
+    pub fn advance_clock(&mut self, now: Time, ms: u64) {
+        if (self.own_clock.ms_at(now) + 1..LATEST_MS).contains(&ms) {
+            self.own_clock = Reading { ms, at: now };
+        }
     }
 
     /// Signs a query of this node's own, if the neighbours would pass it on. A block's first query may
@@ -84,24 +100,24 @@ impl Floods {
         Some(Flood { asker: config.identity.key(), asked_ms, signature })
     }
 
-    /// Charges a neighbour's flooded query, and returns what to pass on. That is nothing if the
-    /// asker is unknown or has used up its budget, or if the query is stale.
+    /// Charges a neighbour's flooded query.
     pub fn charge<B: Backend>(
         &mut self,
         now: Time,
         config: &Config,
         slot: Slot,
         (name, flood): (BlockName, Flood),
-    ) -> Result<Option<Flood>, Forged> {
+    ) -> Result<Charge, Forged> {
         let member = config.roster.find(&flood.asker);
         let is_pinned = config.pins.iter().any(|pin| pin.key == flood.asker);
         // The sender may hold another roster.
         let asker = config.roster.id(&flood.asker).filter(|_| member.is_some() || is_pinned);
-        let Some(asker) = asker else { return Ok(None) };
+        let Some(asker) = asker else { return Ok(Charge::Unpaid) };
         let clock = self.clocks.get(&asker).filter(|reading| now - reading.at < READING_KEPT_FOR);
-        let age_ms = clock.map_or(0, |reading| reading.ms_at(now).saturating_sub(flood.asked_ms));
+        let expected_ms = clock.map_or(0, |reading| reading.ms_at(now));
+        let age_ms = expected_ms.saturating_sub(flood.asked_ms);
         if Duration::from_millis(age_ms) > GIVE_UP_AFTER {
-            return Ok(None);
+            return Ok(Charge::Stale { expected_ms });
         }
 
         let (rate, burst) = ration(member);
@@ -110,7 +126,7 @@ impl Floods {
         let is_paid = budget.take(now);
         // An unpaid query is checked too, because its time may show those that used up the budget as stale.
         if !is_paid && !self.checks.get_mut(slot).is_some_and(|checks| checks.take(now)) {
-            return Ok(None);
+            return Ok(Charge::Unpaid);
         }
         let digest = Query::digest(&config.roster.network_id(), name, flood.asked_ms);
         if !B::is_signed(&flood.asker, &digest, &flood.signature) {
@@ -122,7 +138,7 @@ impl Floods {
         }
         let pass_on =
             || if member.is_some() { Some(flood) } else { self.sign::<B>(now, config, name, 0) };
-        Ok(is_paid.then(pass_on).flatten())
+        Ok(is_paid.then(pass_on).flatten().map_or(Charge::Unpaid, Charge::PassOn))
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rhizome_link::Time;
+use rhizome_link::{Budget, Time};
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::neighbours::Neighbours;
 use rhizome_multicast::slot::{Slot, SlotSet, Slots};
@@ -14,6 +14,7 @@ use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::BlockName;
 use rhizome_wire::wire::{Flood, Frame, Query, Tag};
 
+use super::doubt::Doubt;
 use super::wait::{KEPT_FOR, Wait};
 
 /// How many times a node forwards another's query, and how many times it sends an offer unprompted.
@@ -35,6 +36,9 @@ pub(super) const STARTS_WITHIN: Duration = Duration::from_millis(800);
 const HOLDER_STARTS_WITHIN: Duration = Duration::from_millis(450);
 /// How long a transfer that is on course takes for the whole block, after [`STARTS_WITHIN`].
 const DONE_WITHIN: Duration = Duration::from_secs(2);
+/// A store that has not answered by then may yet have the block. The askers must hear that before the nodes on the
+/// way forget the query.
+const LOOKS_WITHIN: Duration = Duration::from_secs(1);
 
 /// How good an offer is. The least is the best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,6 +85,9 @@ pub(super) struct Search {
     /// The place in line of the host's last wait, if the next may have it too.
     kept_place: Option<Time>,
     lookup: Lookup,
+    /// When this node last knew whether it has the block, or the search began.
+    sure_at: Time,
+    doubt: Doubt,
     /// The header under which this node can supply the block itself.
     held: Option<SignedHeader>,
 
@@ -120,6 +127,8 @@ impl Search {
             own: None,
             kept_place: None,
             lookup: Lookup::NotYet,
+            sure_at: now,
+            doubt: Doubt::default(),
             held: None,
             flood: None,
             flooded_at: now,
@@ -300,7 +309,7 @@ impl Search {
         &mut self,
         now: Time,
         name: BlockName,
-        sign: impl FnOnce(u32) -> Option<Flood>,
+        (sign, unsigned): (impl FnOnce(u32) -> Option<Flood>, &mut Budget),
         neighbours: &Neighbours,
         uplink: &mut Uplink,
     ) {
@@ -321,10 +330,48 @@ impl Search {
         } else if self.queries_left == 0 || self.is_held() {
             return;
         }
+        if self.flood.is_none() && !unsigned.take(now) {
+            return;
+        }
         self.queries_left = self.queries_left.saturating_sub(1);
         self.query_at = now + REPEAT_EVERY;
         let query = Frame::Query(Query { name, flood: self.flood });
         neighbours.iter().for_each(|(_, neighbour)| uplink.queue_control(neighbour.id, &query));
+    }
+
+    // ---- Doubts ----
+
+    pub fn handle_doubt(&mut self, now: Time) {
+        self.own.iter_mut().for_each(Wait::record_doubt);
+        if self.is_flooded() {
+            self.doubt.raise(now);
+        }
+    }
+
+    /// Tells the askers if this node's store has not answered, or if a neighbour may have missed the query for a block
+    /// that `is_pruned` here. For newer blocks the witnesses answer.
+    pub fn send_doubts(
+        &mut self,
+        now: Time,
+        (name, is_pruned): (BlockName, bool),
+        neighbours: &Neighbours,
+        uplink: &mut Uplink,
+    ) {
+        if self.lookup == Lookup::Done || self.is_held() {
+            self.sure_at = now;
+        }
+        let is_any_silent = || neighbours.iter().any(|(_, neighbour)| neighbour.is_silent(now));
+        if now - self.sure_at >= LOOKS_WITHIN || is_pruned && self.is_flooded() && is_any_silent() {
+            self.handle_doubt(now);
+        }
+        if !self.doubt.poll(now) || self.is_held() || self.best().is_some() {
+            return;
+        }
+        for (slot, asker) in neighbours.iter().filter(|&(slot, _)| self.askers.contains(slot)) {
+            if uplink.allow_reply(now, slot) {
+                uplink.queue_control(asker.id, &Frame::Doubt { name, expected_ms: 0 });
+            }
+        }
     }
 
     // ---- Offers ----

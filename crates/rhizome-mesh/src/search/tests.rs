@@ -51,6 +51,7 @@ impl Node {
                 &self.multicast.config,
                 Sender { slot: 0, id: peer(0) },
                 query,
+                false,
             )
             .is_ok()
     }
@@ -115,8 +116,12 @@ fn a_node_pulls_for_a_neighbour_only_while_it_is_pulled_from_and_only_a_few_bloc
     let headers = [1, 2, 3].map(|height| header(height, 1000));
     for header in &headers {
         node.hear(0, node.flooded(peer(5), header.name()));
-        let taken =
-            node.searches.handle_offer::<Ristretto>(&node.multicast.config, 2, 0, header.clone());
+        let taken = node.searches.handle_offer::<Ristretto>(
+            &node.multicast.config,
+            (2, true),
+            0,
+            header.clone(),
+        );
         assert!(matches!(taken, Ok(Some(_))));
     }
     assert_eq!(node.run(0).1, [0; 0]);
@@ -137,9 +142,13 @@ fn neighbours_that_take_all_places_for_relays_leave_each_other_one_a_block() {
         let (query, holder) = (node.flooded(id, header.name()), if slot < 4 { slot } else { 6 });
         let Node { searches, multicast: Multicast { config, .. }, .. } = &mut node;
         assert!(
-            searches.handle_query::<Ristretto>(at(0), config, Sender { slot, id }, query).is_ok()
+            searches
+                .handle_query::<Ristretto>(at(0), config, Sender { slot, id }, query, false)
+                .is_ok()
         );
-        assert!(searches.handle_offer::<Ristretto>(config, holder, 0, header.clone()).is_ok());
+        assert!(
+            searches.handle_offer::<Ristretto>(config, (holder, true), 0, header.clone()).is_ok()
+        );
         searches.handle_feedback(at(0), slot, header.height(), header.tag());
     }
     assert_eq!(node.run(10).1, [0, 0, 1, 1, 2, 2, 3, 3, 4, 6, 5, 6]);
@@ -156,7 +165,9 @@ fn a_node_pulls_from_a_neighbour_that_seeks_the_block_too_but_not_from_one_that_
         assert!(node.hear(0, Query { name: header.name(), flood }));
         for (slot, hops) in [(2, 0), (0, 1)] {
             let (config, header) = (&node.multicast.config, header.clone());
-            assert!(node.searches.handle_offer::<Ristretto>(config, slot, hops, header).is_ok());
+            assert!(
+                node.searches.handle_offer::<Ristretto>(config, (slot, true), hops, header).is_ok()
+            );
         }
         node.run(10).1
     });
@@ -197,6 +208,7 @@ fn replayed_queries_do_not_use_up_their_signers_share() {
                     &node.multicast.config,
                     Sender { slot: 1, id: peer(1) },
                     fresh,
+                    false,
                 )
                 .ok()
                 .unwrap();
@@ -224,7 +236,11 @@ fn an_offered_header_with_a_false_signature_is_a_forgery() {
     let mut bytes = header.as_bytes().to_vec();
     *bytes.last_mut().unwrap() ^= 1;
     let forged = SignedHeader::parse(&bytes).unwrap();
-    assert!(node.searches.handle_offer::<Ristretto>(&node.multicast.config, 2, 0, forged).is_err());
+    assert!(
+        node.searches
+            .handle_offer::<Ristretto>(&node.multicast.config, (2, true), 0, forged)
+            .is_err()
+    );
 }
 
 /// A forgery shows whether a signature was checked.
@@ -263,9 +279,40 @@ fn a_followers_offer_is_read_only_for_a_block_that_members_have_kept_the_host_wa
     node.hear(0, node.flooded(peer(5), relayed.name()));
     let is_read = |ms, header: &SignedHeader, neighbours| {
         let offer = Frame::Offer { hops: 0, header: header.as_bytes() };
-        node.searches.heeds_follower(at(ms), 3, &offer, &node.multicast.transfers, neighbours)
+        node.searches.heeds_follower(
+            at(ms),
+            (3, &offer),
+            Height::ZERO,
+            &node.multicast.transfers,
+            neighbours,
+        )
     };
     let (members, none) = (&node.multicast.around.neighbours, &Neighbours::default());
     assert_eq!([1999, 2000].map(|ms| is_read(ms, &sought, members)), [false, true]);
     assert!(is_read(0, &sought, none) && !is_read(2000, &relayed, none));
+}
+
+#[test]
+fn a_search_that_the_host_abandons_asks_no_more_and_frees_its_place() {
+    let mut node = Node::new();
+    for height in 1..=2 * MAX_FOR_HOST as u64 {
+        node.searches.begin(at(0), name(height), &node.multicast.transfers);
+        node.searches.abandon(at(0), name(height));
+    }
+    assert_eq!(node.run(200).0, [0; 0]);
+    assert!(node.searches.poll_fetched().is_none() && node.searches.by_name.is_empty());
+}
+
+#[test]
+fn a_node_without_room_says_so_and_still_answers_for_a_block_that_it_holds() {
+    let mut node = Node::new();
+    let others = (1..=MAX_SEARCHES as u64).map(|height| (name(height), Search::new(at(0))));
+    node.searches.by_name.extend(others);
+    for holds in [false, true] {
+        let (from, query) = (Sender { slot: 0, id: peer(0) }, node.flooded(peer(5), name(9999)));
+        let config = &node.multicast.config;
+        let dropped = node.searches.handle_query::<Ristretto>(at(0), config, from, query, holds);
+        assert_eq!(matches!(dropped, Ok(Some(_))), !holds);
+        assert_eq!(node.searches.contains(query.name), holds);
+    }
 }

@@ -113,10 +113,9 @@ impl NodeHost {
         driver.mesh.handle_loaded(driver.now(), name, block);
     }
 
-    /// Like [`handle_loaded`](Self::handle_loaded), but the client's archive is asked for a block that has been pruned.
-    /// It is asked for no other, since the mesh takes a block that it is given for one that has been delivered.
+    /// Like [`handle_loaded`](Self::handle_loaded), but the client's archive is asked for an old block.
     pub fn handle_looked_up(driver: &mut Driver, name: BlockName, block: Option<Block>) {
-        if block.is_none() && driver.host.lookups.has_client() && driver.host.has_pruned(name) {
+        if block.is_none() && driver.host.lookups.has_client() && driver.host.is_old(name) {
             driver.host.lookups.begin(driver.now(), name);
         } else {
             Self::handle_loaded(driver, name, block);
@@ -126,13 +125,20 @@ impl NodeHost {
     /// The client's archive has answered. A block that comes late may still be of use.
     pub fn handle_archived(driver: &mut Driver, name: BlockName, block: Option<Block>) {
         let was_asked = driver.host.lookups.handle_answer(driver.now(), name);
-        if was_asked || (block.is_some() && driver.host.has_pruned(name)) {
-            Self::handle_loaded(driver, name, block);
+        match block {
+            Some(block) if was_asked || driver.host.is_old(name) => {
+                driver.mesh.handle_archived(driver.now(), block)
+            }
+            None if was_asked => Self::handle_loaded(driver, name, None),
+            _ => {}
         }
     }
 
-    fn has_pruned(&self, name: BlockName) -> bool {
-        name.height.0 <= self.store().ledger().floor()
+    /// Whether the chain has passed a height at which this disk has no block. A new disk has pruned nothing for a long time.
+    fn is_old(&self, BlockName { height: Height(height), .. }: BlockName) -> bool {
+        let ledger = self.store().ledger();
+        height <= ledger.floor()
+            || ledger.first(height).is_none() && ledger.heights().any(|held| held > height)
     }
 
     /// See [`Denials::begin`]. Returns the time to give [`why_not`](Self::why_not) afterwards.

@@ -219,6 +219,7 @@ impl<H: Host> Driver<H> {
                     Message::Stop => return,
                 }
             }
+            self.fetching.review(self.now(), &mut self.mesh);
             while let Some(vote) = self.mesh.poll_vote() {
                 self.readers.hand_out(&vote);
             }

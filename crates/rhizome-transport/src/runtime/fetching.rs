@@ -1,16 +1,23 @@
 //! The callers who wait for a block that they have asked for by hash.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rhizome_link::Time;
 use rhizome_mesh::{Block, BlockName, Fetched, Mesh, NoBlock, Ristretto};
 use tokio::sync::oneshot;
 
+/// How often the callers that have gone are looked for.
+const REVIEW_EVERY: Duration = Duration::from_millis(20);
+
 type Reply = oneshot::Sender<Result<Block, NoBlock>>;
 
 /// Holds each caller, with the time of its call, for at most as long as the mesh searches.
 #[derive(Default)]
-pub struct Fetching(BTreeMap<BlockName, Vec<(Time, Reply)>>);
+pub struct Fetching {
+    callers: BTreeMap<BlockName, Vec<(Time, Reply)>>,
+    review_at: Time,
+}
 
 impl Fetching {
     pub fn begin(
@@ -20,19 +27,34 @@ impl Fetching {
         name: BlockName,
     ) -> oneshot::Receiver<Result<Block, NoBlock>> {
         let (reply, answer) = oneshot::channel();
-        self.0.entry(name).or_default().push((now, reply));
+        self.callers.entry(name).or_default().push((now, reply));
         mesh.fetch(now, name);
         answer
     }
 
+    /// Ends the searches whose callers have all gone.
+    pub fn review(&mut self, now: Time, mesh: &mut Mesh<Ristretto>) {
+        if now < self.review_at {
+            return;
+        }
+        self.review_at = now + REVIEW_EVERY;
+        self.callers.retain(|&name, callers| {
+            callers.retain(|(_, caller)| !caller.is_closed());
+            if callers.is_empty() {
+                mesh.abandon_fetch(now, name);
+            }
+            !callers.is_empty()
+        });
+    }
+
     pub fn end(&mut self, Fetched { name, calls_until, block }: Fetched) {
-        let Some(callers) = self.0.get_mut(&name) else { return };
+        let Some(callers) = self.callers.get_mut(&name) else { return };
         for (_, caller) in callers.extract_if(.., |(called_at, _)| *called_at <= calls_until) {
             // The caller may have gone.
             let _ = caller.send(block.clone());
         }
         if callers.is_empty() {
-            self.0.remove(&name);
+            self.callers.remove(&name);
         }
     }
 }

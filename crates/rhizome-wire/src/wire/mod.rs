@@ -62,6 +62,7 @@ const NAMES: u8 = 0x28;
 const BUNDLE: u8 = 0x29;
 const CANVASS: u8 = 0x2e;
 const TALLIES: u8 = 0x2f;
+const DOUBT: u8 = 0x41;
 /// The kinds that later releases may send without asking. Any other needs a version or a feature.
 const OPTIONAL: RangeInclusive<u8> = 0x40..=0x7f;
 
@@ -147,6 +148,13 @@ pub enum Frame<'a> {
         hops: u8,
         /// A [`SignedHeader`](crate::header::SignedHeader).
         header: &'a [u8],
+    },
+    /// A query may not have reached every holder, or one has yet to look. So silence shows nothing.
+    Doubt {
+        /// The block that the query named.
+        name: BlockName,
+        /// If the receiver's own query was too old: the time that the sender expects of it. Otherwise 0.
+        expected_ms: u64,
     },
     /// Asks for the generators of an offered block, because the sender's roster lacks them.
     GeneratorsRequest(BlockName),
@@ -263,6 +271,7 @@ impl<'a> Frame<'a> {
             }
             QUERY => Frame::Query(Query::parse(rest)?),
             OFFER => Frame::Offer { hops: rest.try_get_u8()?, header: std::mem::take(rest) },
+            DOUBT => Frame::Doubt { name: take_name(rest)?, expected_ms: rest.try_get_u64()? },
             GENERATORS => Frame::Generators(take_name(rest)?, std::mem::take(rest)),
             GENERATORS_REQUEST => Frame::GeneratorsRequest(take_name(rest)?),
             BULLETINS => Frame::Bulletins(Bulletin::parse_all(rest)?),
@@ -344,6 +353,10 @@ impl<'a> Frame<'a> {
             Frame::Generators(name, generators) => {
                 put_named(out, GENERATORS, name);
                 out.put_slice(generators);
+            }
+            Frame::Doubt { name, expected_ms } => {
+                put_named(out, DOUBT, name);
+                out.put_u64(*expected_ms);
             }
             Frame::GeneratorsRequest(name) => put_named(out, GENERATORS_REQUEST, name),
             Frame::Bulletins(bulletins) => {

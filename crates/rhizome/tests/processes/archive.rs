@@ -96,7 +96,7 @@ fn the_node_takes_only_the_very_block_from_an_archive_and_does_without_a_silent_
 
     let mut wanted = holder.events("/v1/archive", "wanted");
     assert!(fetch(seeker, 5).body == block(5));
-    fetch(seeker, 2).assert_error(404, "not_found");
+    seeker.get(&path("blocks/{}", 2)).assert_error(503, "not_ready");
     assert_eq!(wanted.next(), Some(json!({"height": 2, "hash": BlockHash::of(&block(2))})));
     std::thread::scope(|scope| {
         let fetched = scope.spawn(|| fetch(seeker, 1));
@@ -104,6 +104,8 @@ fn the_node_takes_only_the_very_block_from_an_archive_and_does_without_a_silent_
         assert_eq!(put(&first, &whole).status, 204);
         assert!(fetched.join().unwrap().body == block(1));
     });
+    drop(wanted);
+    fetch(seeker, 2).assert_error(404, "not_found");
     for node in &network.nodes {
         node.block(1).assert_error(410, "too_old");
         assert_eq!(node.get("/v1/status").json()["seq"], 5, "nothing is delivered twice");
@@ -148,4 +150,36 @@ fn the_node_takes_no_proof_under_which_its_pieces_or_signatures_would_be_false()
     assert_eq!(put(&first).status, 204);
     let of_an_early_release = Block { generators: Default::default(), ..first };
     assert_eq!(put(&of_an_early_release).status, 204);
+}
+
+#[test]
+fn a_node_with_a_new_disk_asks_its_archive_for_blocks_from_before_its_time() {
+    let mut network = with_a_short_window(4);
+    network.nodes.iter().for_each(|node| node.await_office(4));
+    network.nodes[3].kill();
+    let kept = [1, 2].map(|height| {
+        network.spread([height]);
+        [network.nodes[0].get(&path("blocks/{}/proof", height)).body, block(height)].concat()
+    });
+    network.spread(3..=8);
+    await_pruned(&network.nodes[..3], 2);
+    network.nodes[..3].iter_mut().for_each(Node::kill);
+    edit(&network.nodes[3].files.config, |bytes| {
+        let text = String::from_utf8_lossy(bytes);
+        *bytes = text.replace("retain_blocks = 2", "retain_blocks = 128").into();
+    });
+    let network = network.start();
+    let holder = &network.nodes[3];
+    holder.await_blocks([8]);
+
+    let mut wanted = holder.events("/v1/archive", "wanted");
+    for (height, seeker, whole) in [(1, &network.nodes[1], &kept[0]), (2, holder, &kept[1])] {
+        std::thread::scope(|scope| {
+            let fetched = scope.spawn(|| fetch(seeker, height));
+            wanted.find(|wanted| wanted["height"] == height).unwrap();
+            assert_eq!(holder.request("PUT", &path("archive/{}", height), &[], whole).status, 204);
+            assert!(fetched.join().unwrap().body == block(height));
+        });
+    }
+    assert!(holder.block(2).body == block(2), "what its own client has fetched is delivered");
 }
