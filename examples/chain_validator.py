@@ -108,7 +108,8 @@ class Validator:
         self.key: str = self.node.status()["key"]
         self.archive = Archive(directory / "archive")
         self.state = State((directory / "genesis.toml").read_text())
-        for decision in read_log(directory):
+        decisions = read_log(directory)
+        for decision in decisions:
             self.state.apply(decision)
         self.inbox: queue.Queue[tuple[str, dict[str, Any]]] = queue.Queue()
         # The deliveries by height, and the voters by height and hash.
@@ -116,6 +117,9 @@ class Validator:
         self.voters: defaultdict[tuple[int, str], set[str]] = defaultdict(set)
         self.vote: dict[str, Any] = {"height": 0}
         self.vote_at = 0.0
+        # A validator that is behind learns of decisions only from a quorum's votes.
+        if decisions:
+            self.vote_for(decisions[-1])
 
     def run(self) -> None:
         in_background(self.node.serve_archive, self.load)

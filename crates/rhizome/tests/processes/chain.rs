@@ -33,3 +33,44 @@ fn seven_validators_keep_one_chain_through_30_percent_loss_over_http_alone() {
     };
     assert!((0.28..0.32).contains(&(lost / all)), "{said}");
 }
+
+/// The chain waits for validator 0, and all restart. Its log is cut short, so that it is sure to be behind.
+const RESTARTS: &str = r#"
+import sys, tempfile, tomllib
+from contextlib import closing
+from pathlib import Path
+from chain_network import Network
+from chain_validator import read_log, to_toml
+
+with tempfile.TemporaryDirectory() as root, closing(Network(sys.argv[1], Path(root), 4, 0)) as network:
+    heights = lambda: [len(read_log(network.home(index))) for index in range(4)]
+    (network.root / "addresses").write_text("".join(f"{host}:{port}\n" for host, port in network.public))
+    network.command("init", "--dir", ".", "--addresses", "addresses", "--producers", "4")
+    roster = tomllib.loads((network.root / "roster.toml").read_text())
+    genesis = to_toml({**roster, "member": [{**entry, "stake": 1} for entry in roster["member"]]})
+    (network.root / "roster.toml").write_text(genesis)
+    for index in range(4):
+        (network.home(index) / "genesis.toml").write_text(genesis)
+        network.start(index)
+    network.wait_until("the chain begins", lambda: min(heights()) >= 5)
+    network.kill(0)
+    network.wait_until("the chain waits", lambda: len(set(heights()[1:])) == 1 and heights()[1] % 4 == 0)
+    network.close()
+    log, before = network.home(0) / "decided", max(heights())
+    log.write_text(log.read_text().splitlines(keepends=True)[0])
+    for index in range(4):
+        network.start(index)
+    network.wait_until("the chain goes on", lambda: min(heights()) >= before + 8)
+    print("it goes on")
+"#;
+
+#[test]
+fn a_validator_that_is_behind_catches_up_although_the_others_have_restarted() {
+    if lacks_python() {
+        return;
+    }
+    let mut command = Command::new("python3");
+    command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples"));
+    let said = text(command.args(["-B", "-c", RESTARTS, env!("CARGO_BIN_EXE_rhizome")]));
+    assert!(said.contains("it goes on"), "{said}");
+}
