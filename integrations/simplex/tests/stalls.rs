@@ -137,3 +137,41 @@ fn a_new_node_syncs_from_genesis_after_one_validator_has_joined_and_another_has_
     network.start(1, &[])?;
     advance(&network, &[1, 2, 3, 4, 5], 20)
 }
+
+fn start_all(count: usize, options: &str) -> Result<Network> {
+    let options = ["--block-size", "2000"].into_iter().chain(options.split(' ')).map(Into::into);
+    let mut network = Network::new(env!("CARGO_BIN_EXE_chain").into(), count, options.collect())?;
+    (0..count).try_for_each(|index| network.start(index, &[]))?;
+    Ok(network)
+}
+
+fn await_epoch(network: &Network, epoch: u64) -> Result<()> {
+    let mark = format!("epoch {epoch},");
+    network.wait("the last change", |logs| {
+        logs.iter().all(|log| log.executed.last().is_some_and(|block| block.contains(&mark)))
+    })
+}
+
+#[test]
+fn a_former_founder_that_returns_alone_with_an_empty_disk_founds_no_second_chain() -> Result<()> {
+    let mut network = start_all(3, "--founders 1 --changes 1,2,0")?;
+    await_epoch(&network, 3)?;
+    (0..3).for_each(|index| network.kill(index));
+    std::fs::remove_dir_all(network.home(0))?;
+    network.start(0, &[])?;
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    (1..3).try_for_each(|index| network.start(index, &[]))?;
+    advance(&network, &[0, 1, 2], 20)
+}
+
+#[test]
+fn a_validator_that_leaves_fourteen_goes_on_following() -> Result<()> {
+    let network = start_all(14, "--changes 0 --epoch-views 5")?;
+    await_epoch(&network, 1)?;
+    advance(&network, &[0], 10)
+}
+
+#[test]
+fn a_chain_runs_with_a_timeout_of_under_a_third_of_a_second() -> Result<()> {
+    advance(&start_all(4, "--timeout-ms 300")?, &[0, 1, 2, 3], 10)
+}

@@ -21,6 +21,11 @@ pub type Scheme = vrf::Scheme<PublicKey, MinSig>;
 
 pub const NAMESPACE: &str = "rhizome-simplex-example";
 
+/// The most pins that a transport takes.
+const MAX_PINS: usize = 12;
+/// Where there are too many nodes for that, each pins so many on either side, and has slots left for validators.
+const PINS_A_SIDE: usize = 4;
+
 /// The validators of an epoch, as one bit for each node.
 #[derive(Clone, Copy)]
 pub struct Committee(pub u64);
@@ -105,10 +110,16 @@ impl Nodes {
         Ok(Roster::new(NAMESPACE, mtu, 16 << 20, Schedule::Any, entries)?)
     }
 
-    /// Two nodes pin each other unless both are validators, who find each other by the roster.
+    /// Two nodes pin each other unless both are validators, who find each other by the roster. Among many,
+    /// they must also be close in a ring. That is the same in every epoch, so a node that is behind finds its pins.
     pub fn pins(&self, committee: Committee) -> Vec<Pin> {
+        let count = self.addresses.len();
+        let is_close = |node: &usize| {
+            let apart = node.abs_diff(self.me);
+            count <= MAX_PINS + 1 || apart.min(count - apart) <= PINS_A_SIDE
+        };
         let needs_pin = |&node: &usize| !(committee.contains(node) && committee.contains(self.me));
         let pin = |node| Pin::of(&identity(node), self.addresses[node]);
-        self.others().filter(needs_pin).map(pin).collect()
+        self.others().filter(is_close).filter(needs_pin).map(pin).collect()
     }
 }

@@ -53,7 +53,7 @@ impl Network {
         let mut child = Command::new(&self.program)
             .args(["validator", "--me", &index.to_string(), "--addresses", &addresses.join(",")])
             .arg("--dir")
-            .arg(self.dir.path().join(index.to_string()))
+            .arg(self.home(index))
             .args(&self.options)
             .args(options)
             .stdin(Stdio::piped())
@@ -79,6 +79,10 @@ impl Network {
             // It may have ended already.
             let _ = child.kill().and_then(|()| child.wait());
         }
+    }
+
+    pub fn home(&self, index: usize) -> PathBuf {
+        self.dir.path().join(index.to_string())
     }
 
     pub fn logs(&self) -> MutexGuard<'_, Vec<Log>> {

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 
 use crate::app::{App, Certificate};
 use crate::committee::Scheme;
+use crate::roll_call::RollCall;
 use crate::store::Store;
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
@@ -30,6 +31,7 @@ pub async fn run(
     app: &App,
     scheme: &Scheme,
     store: &Store,
+    roll_call: &RollCall,
     (sender, receiver): &mut (VoteSender, VoteReceiver),
 ) -> Result<()> {
     let known_view = || app.finalised().map_or(0, |newest| newest.view().get());
@@ -55,6 +57,11 @@ pub async fn run(
             }
             message = receiver.recv() => {
                 let (peer, message) = message?;
+                if let [QUESTION, question @ ..] = message.as_ref()
+                    && { question }.try_get_u64().is_ok_and(|epoch| epoch <= app.epoch())
+                {
+                    roll_call.record(&peer)?;
+                }
                 match message.as_ref() {
                     [QUESTION, question @ ..] if let Some(certificate) = answer(question) => {
                         sender.send(Recipients::One(peer), [vec![ANSWER], certificate].concat(), false);

@@ -28,6 +28,7 @@ use rhizome_transport::{Event, Events, Transport, TransportConfig};
 use crate::app::{App, Carrier, Setup};
 use crate::attacks::Attacker;
 use crate::committee::{Committee, NAMESPACE, Nodes, Scheme, identity};
+use crate::roll_call::RollCall;
 use crate::store::{Progress, Store};
 use crate::sync;
 
@@ -78,7 +79,7 @@ pub struct Args {
     #[arg(long)]
     random_leaders: bool,
     /// How long a leader has for its proposal, in milliseconds. Its block has twice as long.
-    #[arg(long, default_value_t = 1000)]
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..=3_600_000))]
     timeout_ms: u64,
     // This gains only a comparison. It is off because it is slower: at 30 % loss seven validators finalised 8 MiB every
     // 1.7 to 2.2 s, against 0.74 s. Give it to repeat that measurement. See journal/votes.md.
@@ -159,6 +160,7 @@ impl Node {
         let everyone = nodes.peers(Committee::of_first(nodes.addresses.len()));
         let (mut sync_channel, first_epoch) =
             (votes.register(SYNC_CHANNEL, everyone), progress.epoch);
+        let roll_call = RollCall::new(Arc::clone(store), nodes.addresses.len())?;
         loop {
             let Progress { epoch, committee, .. } = progress;
             let (app, scheme) =
@@ -168,6 +170,7 @@ impl Node {
                 if committee.contains(nodes.me) {
                     let mut channels = [0, 1, 2]
                         .map(|kind| votes.register(3 * epoch + kind, nodes.peers(committee)));
+                    roll_call.await_majority().await;
                     if epoch == first_epoch {
                         await_quorum(&relay, &mut channels[0].0, committee).await?;
                     }
@@ -177,7 +180,7 @@ impl Node {
             };
             progress = tokio::select! {
                 next = app.execute() => next?,
-                failed = sync::run(&app, &scheme, store, &mut sync_channel) => return failed,
+                failed = sync::run(&app, &scheme, store, &roll_call, &mut sync_channel) => return failed,
                 failed = vote => return failed,
             };
             engine.inspect(Handle::abort);
@@ -329,7 +332,7 @@ impl Node {
             page_cache: CacheRef::new(NZU16!(16_384), NZUsize!(1000)),
             leader_timeout: timeout,
             certification_timeout: timeout * 2,
-            timeout_retry: Duration::from_secs(1),
+            timeout_retry: timeout.min(Duration::from_secs(1)),
             view_retention: ViewDelta::new(10),
             skip: SkipPolicy::Enabled { timeout: timeout * 3, budget: Default::default() },
             fetch_timeout: NZDuration!(Duration::from_secs(1)),
