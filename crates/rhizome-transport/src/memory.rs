@@ -10,8 +10,9 @@ use tokio::sync::broadcast::{self, error::RecvError};
 use crate::config::DEFAULT_RETAIN_BLOCKS;
 use crate::{Holdings, Host, Mesh, Remote, StartError, TransportConfig, cut_offs};
 
-/// The most blocks of other producers that are kept beside their heights' own. More are handed to the caller alone.
-const MAX_RIVALS: usize = 16;
+/// The most blocks of other producers that are kept besides one for each height of the window. More are handed to
+/// the caller alone.
+const MAX_RIVALS: usize = 32;
 
 /// The [`Host`] of [`Transport::start`](crate::Transport::start). It remembers only its cut-offs across restarts.
 pub struct Memory {
@@ -113,15 +114,23 @@ impl Memory {
         self.blocks.get(&name).map(|(block, _)| block.clone())
     }
 
-    fn deliver(&mut self, block: Block, is_rival: bool) {
+    /// Takes a block that came by hash. The only block of a listed height takes no rival's place.
+    fn deliver_fetched(&mut self, block: Block, mesh: &Mesh) {
+        let name = block.name();
+        // The mesh bounds the heights that it lists, and a program that syncs may fetch any number of others.
+        let is_rival = mesh.header(name.height).is_none()
+            || self.blocks.keys().any(|kept| kept.height == name.height);
         // This node's own rival may have no other copy, and only its program can make one.
         let is_foreign = |block: &Block| block.header.fields().producer != self.key;
         let rivals =
             self.blocks.values().filter(|(block, is_rival)| *is_rival && is_foreign(block));
-        let has_no_place = is_foreign(&block) && rivals.count() >= MAX_RIVALS;
-        if is_rival && (self.blocks.contains_key(&block.name()) || has_no_place) {
-            return;
+        let has_place = !is_rival || !is_foreign(&block) || rivals.count() < MAX_RIVALS;
+        if has_place && !self.blocks.contains_key(&name) {
+            self.deliver(block, is_rival);
         }
+    }
+
+    fn deliver(&mut self, block: Block, is_rival: bool) {
         if self.blocks.insert(block.name(), (block.clone(), is_rival)).is_none() {
             self.delivered += 1;
             self.emit(Event::Delivered(block));
@@ -191,7 +200,7 @@ impl Host for Memory {
             }
             FromMesh::Rival(block) => {
                 mesh.handle_rival_stored(now, block.name(), true);
-                self.deliver(block, true);
+                self.deliver_fetched(block, mesh);
             }
             FromMesh::Prune { height, last_block } => self.prune(height, last_block),
             FromMesh::Disputed { height, hashes } => self.emit(Event::Disputed { height, hashes }),
