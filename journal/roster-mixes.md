@@ -14,7 +14,8 @@ Liars run an ordinary mesh, and the meddler rewrites their posts, names, pages a
 A seed costs about 0.9 s of CPU on a loaded machine. One in 200 has 66 to 80 members, and costs some 25 s. A seed's history depends on the node's timing, so it changes with the code:
 a seed that passes after a fix proves nothing, and each finding needs a test of its own.
 
-**Not played:** the real 0.3.0 binary (disks are only made to look as it would leave them), the store, HTTP, the refusals of `reload`, lying producers, and lying sentries.
+**Not played:** the real 0.3.0 binary (disks are only made to look as it would leave them), the store's files, HTTP, lying producers, and lying sentries.
+The ledger and the refusals of `reload` are played only in the [wide histories](#wide-histories).
 
 ## Chance was not enough
 
@@ -99,3 +100,49 @@ A copy of the model got the rule, and histories in which one of 3, two of 4 or 5
 
 With both changes 5,700 histories kept every invariant, and each of 28 weakenings broke one. One cost stays, in 4 of 2,000 small histories: of three equals,
 a newcomer that has not taken office cannot do so once another has died, since that looks just like a lost disk.
+
+## Wide histories
+
+**Problem.** 5,000 seeds passed, and testers then found lost blocks and wrong answers in 0.4.0 on real processes. A history confirmed 14 blocks on average, so none neared a window or the 64 of "ready".
+No node had a judge or a failing read. Nothing checked that a confirmed block still existed, or that a 409 was true. "Ready" was excused for any height that any mesh had pruned, which is the code's own rule.
+
+The wide histories are a second series of seeds, in `roster_mixes/wide`. The first series plays as before: on 77238ca7 its 68 seeds gave the same tally with the new code and without.
+
+| Added | How |
+|---|---|
+| A real ledger | `control_plane/store.rs` writes, prunes and recovers by the node's `Ledger`. Its reader is a model of the node's, and must be kept in step by hand. No archive keeps pruned blocks. |
+| Real roster checks | The node's own, at each reload and start. After a refusal the operator restarts the node, as the message advises. |
+| Long chains | Bursts of up to 140 blocks, with windows from 6 to 200. A history confirms about 150 blocks. |
+| Five troubles | Judges, failing reads, lost files, windows that change, and positions that lag or fall. A history has each with a chance of 0.35. |
+| Two endings | Each witness's disk is replaced as soon as all say "healthy". A quorum is lost, and returns after the refounding. |
+
+A history now goes on after a wrong answer, so that a common breach hides no rare one. A seed costs about 2.6 s of CPU.
+
+**What the checks go by.** The window is the newest `retain_blocks` signed heights, by the lowest setting of any node. A refounding owes only the blocks of which every quorum of its witnesses has a sound holder.
+An accepted block may leave its producer's disk once a quorum has had it, or if it was disputed, cancelled, refused by a judge or disowned.
+
+Wrong guesses about what to demand:
+- A gap was judged by the window of the moment, which a restart may have widened since.
+- A node that has delivered a loser need not wait for the winner, even after it has lost the loser's file. The guarantees say so.
+- A liar disputes any height by naming a block there. So an undisputed 409 is a breach only where nobody lies.
+
+### 0.4.0 fails them
+
+Seeds 0 to 1,039 on 77238ca7, simulated: 155,987 confirmed blocks, 2,874 handovers, 159 refoundings, 404 replaced disks, and 45,619 repeated `PUT`s.
+
+| Breach | Seeds of 1,040 |
+|---|--:|
+| Two 201s at a height | 17 |
+| No sound witness in office has a confirmed block of the window | 132 |
+| All are "healthy", and a witness with another disk lacks such a block | 18 |
+| A false 404 | 32 |
+| A false "ready" | 222 |
+| A 409 for confirmed bytes, at a node that has them | 323 |
+| The same at a node that has not | 16 |
+| A 409 at a height with one signed block, with liars or without | 68 |
+| A producer prunes an accepted block for its own later ones | 25 |
+| Other producers' blocks push one out | 49 |
+| A stall | 14 |
+| A false or silent gap, two successors, pruning within the window, or a refused roster that is in force | 0 |
+
+Another 10 were flagged as ready without a file. The four that were traced were all the second wrong guess.

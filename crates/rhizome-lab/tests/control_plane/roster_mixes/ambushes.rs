@@ -74,7 +74,7 @@ impl Story {
         self.run(600)?;
         self.log(format_args!("{producer} gets its backup"));
         self.stop(producer);
-        self.net.nodes[producer].disk = self.backups[producer].clone();
+        self.replace_disk(producer, self.backups[producer].clone());
         self.split(&few);
         quorum.iter().for_each(|&node| self.start(node));
         self.run_until(3000, |story| story.net.is_ready(producer))?;

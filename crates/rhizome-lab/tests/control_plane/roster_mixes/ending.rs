@@ -235,7 +235,7 @@ impl Story {
                 others.iter().for_each(|&node| self.start(node));
             }
             for node in emptied {
-                self.net.nodes[node].disk = Disk::default();
+                self.replace_disk(node, Disk::default());
                 self.start(node);
             }
             for _ in 0..10 {
@@ -263,6 +263,12 @@ impl Story {
                  lacks {lacking:?} above {floor}, is linked to {neighbours:?}"
             )
         };
-        (Breach::Stall, self.running().into_iter().take(10).map(state).collect())
+        let mut unready = self.running();
+        unready.retain(|&node| !self.net.is_ready(node));
+        let are_starved = self.is_wide()
+            && !unready.is_empty()
+            && unready.iter().all(|&node| self.is_starved_by_pins(node));
+        let breach = if are_starved { Breach::StarvedByPins } else { Breach::Stall };
+        (breach, self.running().into_iter().take(10).map(state).collect())
     }
 }

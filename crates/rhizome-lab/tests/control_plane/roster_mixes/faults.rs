@@ -70,8 +70,13 @@ impl Story {
             _ => return self.log(format_args!("{node} crashes")),
         };
         self.log(format_args!("{node} {fate}"));
-        self.net.nodes[node].disk = disk;
+        self.replace_disk(node, disk);
         self.tally.add(Seen::LostDisks, self.cast.faulty.contains(&node));
+    }
+
+    pub fn replace_disk(&mut self, node: usize, disk: Disk) {
+        self.net.nodes[node].disk = disk;
+        self.replaced_at.insert(node, self.net.now);
     }
 
     pub fn crash_the_faulty(&mut self) {

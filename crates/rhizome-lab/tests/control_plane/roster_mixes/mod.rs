@@ -52,9 +52,9 @@ enum Breach {
     NoCustodian,
     /// All say "healthy", and a witness whose disk was replaced lacks such a block.
     HealthyTooSoon,
-    /// Confirmed bytes got a 409 from a node that has them.
+    /// Confirmed bytes got a 409 from a node that has kept its disk since the 201.
     ConfirmedRefused,
-    /// Confirmed bytes got a 409 from a producer that has lost them.
+    /// Confirmed bytes got a 409 from one that has not.
     ForgottenRefused,
     /// Witnesses have ruled out the only block that was signed for a height.
     UndisputedRefused,
@@ -63,6 +63,8 @@ enum Breach {
     /// The same, with other producers' blocks above it.
     AcceptedPushedOut,
     PrunedEarly,
+    /// A stall of only those nodes whose pins have refused or cancelled a confirmed block.
+    StarvedByPins,
     /// A node is ready, long after it has lost the file of a delivered block.
     ReadyWithoutFile,
     /// A running node has refused the roster whose witnesses are in office.

@@ -118,6 +118,12 @@ impl Story {
         }
         let mut like = self.last().draft.clone();
         self.change_trust(&mut like);
+        if self.is_wide()
+            && let Some(line) = &mut like.genesis
+        {
+            // The operator pastes the line that `status` prints.
+            line.open &= newest.number < line.epoch;
+        }
         match kind {
             Kind::Crashes | Kind::Liars | Kind::Disks | Kind::Third
                 if self.dice.random_bool(0.3) =>

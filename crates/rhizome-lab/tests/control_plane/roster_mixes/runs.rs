@@ -73,9 +73,10 @@ pub fn play(plots: impl Iterator<Item = Plot>, sought: Option<Breach>) -> Findin
 }
 
 impl Findings {
-    /// Demands that each hundred histories have seen so much, unless only one kind was played.
+    /// Demands that each hundred histories have seen so much, unless there were few, or all of one kind.
     pub fn assert_seen(&self, least: &[(Seen, usize)]) {
-        for (seen, least) in least.iter().filter(|_| only_kind().is_none()) {
+        for (seen, least) in least.iter().filter(|_| self.histories >= 50 && only_kind().is_none())
+        {
             let times = self.tally.0.get(seen).copied().unwrap_or(0);
             let is_enough = times >= least * self.histories / 100;
             assert!(is_enough, "too little happened: {seen:?} {times} times");

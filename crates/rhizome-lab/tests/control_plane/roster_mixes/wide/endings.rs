@@ -29,8 +29,8 @@ impl Story {
             let is_old = self.dice.random_ratio(old_share, 2);
             self.log(format_args!("{node} gets another disk, an old one: {is_old}"));
             self.stop(node);
-            self.net.nodes[node].disk =
-                if is_old { self.backups[node].clone() } else { Disk::default() };
+            let disk = if is_old { self.backups[node].clone() } else { Disk::default() };
+            self.replace_disk(node, disk);
             self.net.nodes[node].config.downlink_mbit = [5, 300].choose(&mut self.dice).copied();
             self.start(node);
             self.count(Seen::ReplacedDisks);

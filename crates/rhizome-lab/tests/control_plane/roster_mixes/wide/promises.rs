@@ -5,8 +5,8 @@
 //!    disk, a witness has them all before it says "healthy".
 //! 2. Those bytes get no 409, and neither do any at a height that was never in dispute.
 //! 3. A producer prunes no block that it has accepted until a quorum has stored it, and no node prunes within its window.
-//! 4. A ready node has delivered a block at each of the newest confirmed heights and has its file, unless its own client
-//!    has waived the block.
+//! 4. A ready node has delivered each of the newest confirmed blocks and has its file, unless its own client has waived
+//!    the block, or it has delivered another at that height.
 //!
 //! *The window* is the newest `retain_blocks` signed heights, by the lowest setting that any node has.
 
@@ -145,14 +145,14 @@ impl Story {
             return Ok(());
         }
         let details = || format!("{node} at {height}: {why}");
-        let is_owed = self.owed_from(height).any(|owed| owed == name);
-        let breach = if self.net.nodes[node].disk.has_file(name) {
-            Breach::ConfirmedRefused
-        } else {
-            Breach::ForgottenRefused
-        };
-        breach.unless(!is_owed, details)?;
-        Breach::UndisputedRefused.unless(!is_closed || self.was_in_dispute(name), details)
+        if self.owed_from(height).any(|owed| owed == name) {
+            let is_sound = self.replaced_at.get(&node) < Some(&self.confirmed[&height].at);
+            let breach = if is_sound { Breach::ConfirmedRefused } else { Breach::ForgottenRefused };
+            return Err((breach, details()));
+        }
+        // A liar disputes any height by naming a block that it has made up.
+        let is_disputed = !self.cast.liars.is_empty() || self.was_in_dispute(name);
+        Breach::UndisputedRefused.unless(!is_closed || is_disputed, details)
     }
 
     pub fn check_readiness_by_the_word(&mut self, node: usize) -> Judged {
@@ -162,10 +162,12 @@ impl Story {
             if self.has_delivered_file(node, height) {
                 return false;
             }
+            let first = self.net.nodes[node].disk.ledger.first(height);
             // A node takes as long to miss a file as to miss a block.
             let confirmed_at = self.confirmed[&height].at;
             (confirmed_at < client.awake_since || now - confirmed_at > READY_LAGS)
                 && client.lost_at.get(&height).is_none_or(|&at| now - at > READY_LAGS)
+                && first.is_none_or(|first| first.hash == name.hash)
                 && !self.has_waived(node, name)
                 && !self.is_disowned(height)
         };
@@ -179,6 +181,22 @@ impl Story {
             let (top, answer) = (self.top(), self.net.get(node, height));
             format!("{node} lacks {height} of {top}, and would say {answer}")
         })
+    }
+
+    /// Whether a node that goes by its pins lacks a witness's block, which a pin has waived or pruned.
+    pub fn is_starved_by_pins(&self, node: usize) -> bool {
+        let disk = |node: usize| &self.net.nodes[node].disk;
+        let witnesses = self.newest().map(|office| office.weights.witnesses()).unwrap_or_default();
+        let is_out_of_reach = |name: BlockName| {
+            let height = name.height.0;
+            let withholds = |&pin: &usize| self.has_waived(pin, name) || height <= disk(pin).floor;
+            height > disk(node).floor
+                && !self.has_delivered_file(node, height)
+                && witnesses.iter().any(|&witness| disk(witness).has_file(name))
+                && self.cast.sentries.iter().any(withholds)
+        };
+        node >= self.cast.public
+            && self.net.signed.iter().any(|header| is_out_of_reach(header.name()))
     }
 
     /// The confirmed blocks of the window from this height on, newest first.

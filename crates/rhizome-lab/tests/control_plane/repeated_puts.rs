@@ -1,0 +1,37 @@
+//! Confirmed bytes that are put again, at a producer which has lost its disk since the 201.
+//!
+//! These fail: see `journal/bugs/wiped-producer-refuses-confirmed-bytes.md`.
+
+use crate::custody::{confirm_all, name};
+use crate::epochs::{cut_off, put, refounded, running, staked};
+use crate::net::{Put, bytes};
+
+#[test]
+#[should_panic = "a 409 for confirmed bytes"]
+fn they_get_no_409_after_a_refounding() {
+    let mut net = running(6, staked(6, 2..6));
+    confirm_all(&mut net, [1]);
+    net.wipe(0);
+    net.reload(&refounded(staked(6, 2..4), 1));
+    net.start(0);
+    assert!(net.run_until(30_000, |net| net.is_ready(0) && net.get(0, 1) == "200"));
+    let ended = net.confirm(0, 1);
+    assert!(ended.result().is_ok() || !ended.is_ruled_out, "a 409 for confirmed bytes");
+}
+
+#[test]
+#[should_panic = "a 409 for confirmed bytes"]
+fn they_get_no_409_if_the_producer_has_heard_of_the_loser_first() {
+    let mut net = running(7, staked(7, 2..6));
+    cut_off(&mut net, [1, 6]);
+    confirm_all(&mut net, [1]);
+    assert!(put(&mut net, 1, 1).is_err());
+    net.wipe(0);
+    cut_off(&mut net, [0, 1, 6]);
+    net.start(0);
+    assert!(net.run_until(30_000, |net| net.get(0, 1) == "200"));
+    cut_off(&mut net, []);
+    assert!(net.run_until(30_000, |net| net.is_ready(0)));
+    let put = net.publish_again(0, name(&net, 0, 1), bytes(1, 1000, 0));
+    assert!(matches!(put, Put::Taken | Put::Later), "a 409 for confirmed bytes");
+}

@@ -1,0 +1,12 @@
+# A follower stays unready for a block that its pins do not deliver
+
+**Status:** open. **Found by:** the [wide mixes](../roster-mixes.md#wide-histories), in simulation.
+
+**How it showed.** The witnesses confirm a block that the judge of a follower's pin refuses. The pin is ready. The follower, or a hidden member, is not, until 64 newer blocks have come.
+The same happens if the pin's window is shorter than the witnesses', and the follower needs a block that the pin has pruned. No answer is wrong.
+
+**Cause.** A pin passes on the witnesses' word, which lists the height. But the pin's inventory does not, so the follower never gets a header. An inquiry, which would search by hash, begins only at a height that has one.
+
+**Fix.** None has been tried. A node that goes by its pins could ask them for the names at each needed height that none of them offers.
+
+**Test.** The test of `crates/rhizome-lab/tests/control_plane/starved_followers.rs` is expected to fail. The mixes count these stalls as `StarvedByPins`.
