@@ -18,7 +18,7 @@ line names its own founding or a higher number. "New" means that the last roster
 
 - Comparing with the epoch's witnesses would have needed no file. It also refuses the second edit of the way by `stake = 0`, which is the safe one. So the file `members` keeps the keys of the last roster.
 - We first looked at later terms too. That refused a sole producer's next key, announced ahead as the guide says. Such a member follows the chain without weight first, just as with `stake = 0`.
-- A start demands the line too, or a restart would be a way around the check.
+- A start demands the line too, or a restart would be a way around the check. That was [later dropped](bugs/g2-returning-node-refuses-the-roster-in-force.md).
 - The check protects no node that makes it. It tells the operator, before the roster reaches the newcomers. A roster that is given only to newcomers is not caught.
 - **Any other line only gets a warning.** We looked for lines that a node can surely never found or follow, and found none. One whose digest fits no wish of the file is what
   a node sees that was down during a refounding and a later change. One of another founding at the same number is what the loser of two foundings sees.

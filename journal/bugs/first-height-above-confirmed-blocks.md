@@ -12,4 +12,4 @@
 
 **Cost.** `ConfigError` has two more variants. A node does not start with such a roster. To name an old chain's true first height takes a restart.
 
-A node has only its log to go by. It takes the roster's word for heights below all that its log has, as one with an empty disk must.
+Until [B29](b29-first-height-hides-confirmed-blocks.md) was fixed, there was this too. A node has only its log to go by. It takes the roster's word for heights below all that its log has, as one with an empty disk must.

@@ -12,7 +12,7 @@ A node that lacks such a block says that the roster disowns it, once members lis
 
 **Test.** `crates/rhizome/tests/processes/disowning.rs`.
 
-**Cost.** A start only warns, so an operator who restarts without `config check` is not stopped. Such a start loses nothing: holders still serve the blocks, a `PUT` of other bytes gets 409, a node that lacks one says 503, and the old roster brings them back until the watermark passes. A node that holds none of the blocks takes the roster unasked.
+**Cost,** until [B5](b5-start-disowns-confirmed-blocks.md) was fixed. A start only warns, so an operator who restarts without `config check` is not stopped. Such a start loses nothing: holders still serve the blocks, a `PUT` of other bytes gets 409, a node that lacks one says 503, and the old roster brings them back until the watermark passes. A node that holds none of the blocks takes the roster unasked.
 
 **Wrong steps.** At first a start refused too. The audit then retired a producer by the book while a relay was down, and that relay could never start again unattended: it held blocks that all others had pruned.
 

@@ -157,6 +157,9 @@ pub struct Recovered {
     pub epoch: Bytes,
     /// Which release began the disk.
     pub origin: Origin,
+    /// The heights of the stored blocks that the roster disowns without anybody's consent. The node lists each as held
+    /// until it is pruned, a third of the witnesses have given it up, or they show that no quorum has it.
+    pub defended: Vec<Height>,
     /// Blocks that this node signed but has not delivered to itself.
     pub unfinished: Vec<(SignedHeader, Bytes)>,
     /// The last [`Event::Segment`] of each height above the floor that has no block of this node's.

@@ -13,9 +13,9 @@ use zeroize::Zeroizing;
 use crate::TokenFile;
 use crate::error::MIN_TOKEN_LEN;
 use crate::roster_file::{RosterFiles, RosterSource};
-use crate::sans_io::check_against_disk;
+use crate::sans_io::{Knowledge, Past, check_none_disowned, judge_roster};
 use crate::store::{Directory, Disk, Label, Ledger, OpenError, Opening, Outline, Store};
-use crate::succession::{self, Descent, Occasion};
+use crate::succession::{self, Descent};
 use crate::{ConfigError, Signer, SocketSigner, StartError};
 
 /// Twice the 64 blocks that a returning node must be able to fetch, because that window moves while it
@@ -247,9 +247,9 @@ impl Config {
         let ledger = Store::peek(&disk, self.label())
             .map_err(|error| StartError::DataDir(self.data_dir.clone(), error.into()))?;
         let epoch = Store::peek_epoch(&disk, self.label());
-        self.check_against(&ledger, &disk, &epoch, Occasion::Edit)?;
+        self.check_against(&ledger, &disk, &epoch, Knowledge::Current)?;
         if !may_disown {
-            check_none_disowned(&ledger.newly_disowned(&self.roster, &disk))?;
+            check_none_disowned(ledger.newly_disowned(&self.roster, &disk).into_iter())?;
         }
         Ok(())
     }
@@ -269,10 +269,11 @@ impl Config {
         ledger: &Ledger,
         disk: &dyn Disk,
         saved_epoch: &[u8],
-        occasion: Occasion,
+        knowledge: Knowledge,
     ) -> Result<(), ConfigError> {
         let last = Outline::saved(disk);
-        check_against_disk(last.as_ref(), &self.roster, ledger, saved_epoch, occasion)
+        let epoch = rhizome_mesh::saved_epoch(saved_epoch);
+        judge_roster(&self.roster, &Past { last, ledger, epoch, knowledge })
     }
 
     /// Says so if nothing in these settings keeps one producer from taking another's heights.
@@ -382,23 +383,6 @@ pub(crate) fn check_sentries(config: &rhizome_mesh::Config) -> Result<(), Config
         Err(ConfigError::NoPublicSentry)
     } else {
         Ok(())
-    }
-}
-
-/// Rejects a roster that disowns the blocks at these heights, if there are any.
-pub(crate) fn check_none_disowned(heights: &[u64]) -> Result<(), ConfigError> {
-    let Some((&lowest, &highest)) = heights.iter().min().zip(heights.iter().max()) else {
-        return Ok(());
-    };
-    Err(ConfigError::Disowning { count: heights.len(), lowest, highest })
-}
-
-/// Rejects a roster whose chain begins above a block in the log.
-pub(crate) fn check_first_height(roster: &Roster, ledger: &Ledger) -> Result<(), ConfigError> {
-    let first = roster.first_height();
-    match ledger.lowest_block() {
-        Some(block) if block < first => Err(ConfigError::BlockBeforeFirstHeight { first, block }),
-        _ => Ok(()),
     }
 }
 

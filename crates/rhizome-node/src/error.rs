@@ -119,7 +119,7 @@ pub enum ConfigError {
     NoPublicSentry,
     /// Nodes that lack the blocks below the roster's `first_height` would report no gap for them.
     #[error(
-        "the roster's `first_height` is {first}, but this node has had a block at height {block}"
+        "the roster's `first_height` is {first}, but this node has had a block at height {block}; put back the height at which the chain began"
     )]
     BlockBeforeFirstHeight {
         /// The roster's `first_height`.
@@ -129,7 +129,7 @@ pub enum ConfigError {
     },
     /// The roster would not admit blocks that the node holds, so no other node could fetch them.
     #[error(
-        "the roster disowns {count} blocks that this node holds, from height {lowest} to {highest}, and nodes that lack them could never fetch them; to retire a producer, keep its entry and give it a `last_height`; if this is meant, as after a stolen key, say so with `--disown`"
+        "the roster disowns {count} blocks that this node holds, from height {lowest} to {highest}, and nodes that lack them could never fetch them; to retire a producer, keep its entry and give it a `last_height`; if this is meant, as after a stolen key, say so with `rhizome reload --disown`"
     )]
     Disowning {
         /// How many blocks the roster disowns, beyond those that the last roster did.
@@ -146,7 +146,7 @@ pub enum ConfigError {
     GenesisNeeded(Genesis),
     /// New members could not tell whom to believe, so the roster would never take office.
     #[error(
-        "the new members would have over two thirds of the stake, and so could never learn the epoch from the others; admit them with `stake = 0` first, and give them their stake once they are ready; a node that has missed that first roster must load it, or be restarted with this one"
+        "the new members would have over two thirds of the stake, and so could never learn the epoch from the others; admit them with `stake = 0` first, and give them their stake once they are ready; a node that has missed that first roster takes this one at a start, or once the others have handed over"
     )]
     TooManyNewcomers,
     /// The witnesses would change where the members [cannot form epochs](crate::Roster::has_epochs).
@@ -156,7 +156,7 @@ pub enum ConfigError {
     NoHandover,
     /// The node cannot tell whether a higher `first_height` would hide blocks.
     #[error(
-        "a reload cannot raise `first_height` once the node's log has forgotten where the chain began"
+        "a reload cannot raise `first_height` once the node's log has forgotten where the chain began; if the chain has no lower block, restart the node with this roster"
     )]
     FirstHeightRaised,
     /// The API would be open to the network.

@@ -11,10 +11,10 @@ use tracing::error;
 
 use crate::config::check_sentries;
 use crate::roster_file::{RosterFiles, forget_given_roster};
-use crate::runtime::Shared;
+use crate::runtime::{Driver, Shared};
 use crate::sans_io::check_reload;
 use crate::store::{GivenRoster, SaveError};
-use crate::{Node, ReloadError, Reloaded, RosterSource, Settings, Stopped};
+use crate::{ConfigError, Node, ReloadError, Reloaded, RosterSource, Settings, Stopped};
 
 /// How a roster is taken.
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -154,8 +154,12 @@ impl Node {
                 aside(move || save_given_roster(&shared, &files, &roster)).await??;
             }
         }
+        let was_judged = roster.is_some();
         let reloaded = transport.set_peers(roster, pins).await?;
-        self.0.shared.notes.remember_roster(self.roster());
+        if was_judged {
+            self.0.shared.packets.tell(|driver| driver.mesh.end_defence());
+            self.0.shared.notes.remember_roster(self.roster());
+        }
         Ok(reloaded)
     }
 
@@ -166,16 +170,18 @@ impl Node {
         pins: Option<Vec<Pin>>,
         may_disown: bool,
     ) -> Result<(), ReloadError> {
-        let transport = &self.0.transport;
-        let in_force = transport
-            .ask(|driver| (driver.mesh.config().clone(), driver.mesh.epoch().cloned()))
-            .await;
-        let (mut next, epoch) = in_force.map_err(rhizome_transport::ReloadError::from)?;
-        if let Some(roster) = &roster {
-            check_reload(&next.roster, roster, &*self.0.shared, epoch.as_ref(), may_disown)?;
-        }
-        next.roster = roster.map_or(next.roster, Arc::new);
-        next.pins = pins.unwrap_or(next.pins);
+        let check = move |driver: &mut Driver| {
+            let (mesh, ledger) = (&driver.mesh, driver.host.store().ledger());
+            if let Some(roster) = &roster {
+                check_reload(driver.now(), mesh, &ledger, roster, may_disown)?;
+            }
+            let mut next = mesh.config().clone();
+            next.roster = roster.map_or(next.roster, Arc::new);
+            next.pins = pins.unwrap_or(next.pins);
+            Ok::<_, ConfigError>(next)
+        };
+        let next =
+            self.0.transport.ask(check).await.map_err(rhizome_transport::ReloadError::from)??;
         Ok(check_sentries(&next)?)
     }
 }

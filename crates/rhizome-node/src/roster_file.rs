@@ -33,7 +33,7 @@ impl RosterFiles {
         };
         let (bytes, given_path) = (self.bytes()?, self.data_dir.join(GivenRoster::FILE));
         match GivenRoster::read(&Directory::unlocked(&self.data_dir)) {
-            Ok(Some(given)) if given.replaces == Edition::of(&bytes) => {
+            Ok(Some(given)) if given.replaces.is_of(&bytes) => {
                 Ok((parse(&given_path, given.text.as_bytes())?, RosterSource::Client))
             }
             Ok(Some(_)) => Ok((parse(&self.file, &bytes)?, RosterSource::EditedFile)),

@@ -2,23 +2,16 @@
 //!
 //! A quorum of members with empty disks see just what the founders of a network see. So if they cannot reach the
 //! witnesses in office, only that line keeps them from founding an epoch of their own. The check runs on the nodes
-//! that have an epoch, because only they can tell.
+//! that have an epoch, because only they can tell. It is there to stop the operator, and protects no node that makes it.
+//! So a node that may have missed rosters, and cannot know who is new, takes the roster.
 
 use std::collections::BTreeSet;
 
 use rhizome_mesh::{Epoch, Genesis, Member, PublicKey, Roster, saved_epoch};
 
 use crate::ConfigError;
-use crate::store::{Ledger, Outline};
-
-/// Why a roster is checked.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Occasion {
-    /// A reload or `config check`. The roster should be able to take office.
-    Edit,
-    /// The node may have been down during the edits in between, so the roster need only be safe.
-    Start,
-}
+use crate::sans_io::{Knowledge, Past};
+use crate::store::Outline;
 
 /// A node's epoch, as far as the check needs it.
 #[derive(Clone, Copy)]
@@ -43,14 +36,10 @@ impl Descent {
     }
 }
 
-/// Checks the roster that follows the `last`, at a node with this epoch and newest block.
-pub(crate) fn check(
-    last: &Outline,
-    next: &Roster,
-    epoch: Option<Descent>,
-    newest: u64,
-    occasion: Occasion,
-) -> Result<(), ConfigError> {
+/// Checks the roster that follows the `last`.
+pub(crate) fn check(last: &Outline, next: &Roster, past: &Past<'_>) -> Result<(), ConfigError> {
+    let epoch = past.epoch.as_ref().map(Descent::of);
+    let newest = past.ledger.heights().next_back().unwrap_or(past.ledger.floor());
     // Nobody has relied on the witnesses of a network that is still being put together.
     if epoch.is_none() && newest == 0 {
         return Ok(());
@@ -60,7 +49,10 @@ pub(crate) fn check(
         let is_refounded = line.is_some_and(|line| line.epoch > last.founded);
         return if is_refounded { Ok(()) } else { Err(ConfigError::NoHandover) };
     }
-    let is_new = |key: &PublicKey| !last.members.contains(key);
+    let is_new = |key: &PublicKey| {
+        !last.members.contains(key)
+            && past.epoch.as_ref().is_none_or(|epoch| !epoch.witnesses.contains(key))
+    };
     let has_newcomers = next.public_members().any(|member| is_new(&member.key));
     let Some(epoch) = epoch.filter(|_| has_newcomers && next.has_epochs()) else {
         return Ok(());
@@ -71,9 +63,9 @@ pub(crate) fn check(
     // Newcomers found a new line's epoch by themselves. Any other they learn from a third of their wish.
     let is_refounded =
         line.is_some_and(|line| line.epoch > last.founded && line.epoch >= epoch.number);
-    if is_refounded {
+    if is_refounded || past.knowledge == Knowledge::Starting {
         Ok(())
-    } else if occasion == Occasion::Edit
+    } else if past.knowledge == Knowledge::Current
         && wishes.iter().all(|wish| !wish.is_third(|key| !is_new(key)))
     {
         Err(ConfigError::TooManyNewcomers)
@@ -82,11 +74,6 @@ pub(crate) fn check(
     } else {
         Ok(())
     }
-}
-
-/// The height of the newest block that a node has had, or 0.
-pub(crate) fn newest_block(ledger: &Ledger) -> u64 {
-    ledger.heights().next_back().unwrap_or(ledger.floor())
 }
 
 /// What a roster says of the witnesses and has no effect, at a node with this epoch.

@@ -35,13 +35,18 @@ pub enum SaveError {
 
 impl Edition {
     pub fn of(file: &[u8]) -> Self {
-        let table = toml::from_slice::<toml::Table>(file).ok();
-        let Some(mut value) = table.and_then(|table| serde_json::to_value(table).ok()) else {
+        // A `toml::Table` holds no number over `i64::MAX`, which a roster may have.
+        let Ok(mut value) = toml::from_slice::<serde_json::Value>(file) else {
             return Self(blake3::hash(file));
         };
         // Another crate in the build may make maps keep their order.
         value.sort_all_objects();
         Self(blake3::hash(value.to_string().as_bytes()))
+    }
+
+    /// Whether the file says what it did. Release 0.4.0 took the hash of some valid files' bytes for their edition.
+    pub fn is_of(self, file: &[u8]) -> bool {
+        self == Self::of(file) || self.0 == blake3::hash(file)
     }
 }
 

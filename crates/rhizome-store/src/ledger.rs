@@ -73,6 +73,8 @@ pub struct Ledger {
     early_gaps: BTreeMap<(u64, u64), u64>,
     /// The record of each producer's highest delivery, which stays in force when its block is pruned.
     highest: BTreeMap<PublicKey, u64>,
+    /// The height and the record of the lowest delivery. It stays in force too, to refute a higher `first_height`.
+    lowest: Option<(u64, u64)>,
 }
 
 /// The ledger of an empty disk that exists only in memory.
@@ -100,6 +102,7 @@ impl Ledger {
             retired_before: 0,
             cut_offs: BTreeMap::new(),
             highest: BTreeMap::new(),
+            lowest: None,
             early_gaps: BTreeMap::new(),
         };
         let newest = records.last().map_or(0, |record| record.index);
@@ -158,6 +161,7 @@ impl Ledger {
             skips: found.skips,
             epoch: found.epoch,
             origin: found.origin,
+            defended: Vec::new(),
         }
     }
 
@@ -276,6 +280,9 @@ impl Ledger {
                 if let Some(index) = self.rivals.remove(&header.name()) {
                     self.promoted.insert(header.height, index);
                 }
+                if self.lowest.is_none_or(|(lowest, _)| header.height < lowest) {
+                    self.lowest = Some((header.height, record.index));
+                }
                 if let Some(producer) = header.producer()
                     && self.highest(&producer).is_none_or(|highest| highest.height <= header.height)
                 {
@@ -321,6 +328,7 @@ impl Ledger {
                         let highest = header.producer().and_then(|key| self.highest.get(&key));
                         highest
                             .filter(|&highest| highest == index)
+                            .or((self.lowest == Some((header.height, *index))).then_some(index))
                             .or(self.delivered.get(&header.height))
                             .or(self.retired.get(&header.height))
                     }
@@ -378,7 +386,12 @@ impl Ledger {
             + self.confirmed.len();
         let others = self.signed.len() + self.cut_offs.len() + self.early_gaps.len();
         let retired = self.retired.len() + usize::from(!self.retired.is_empty());
-        self.history as usize + blocks + retired + others + self.highest.len()
+        self.history as usize
+            + blocks
+            + retired
+            + others
+            + self.highest.len()
+            + usize::from(self.lowest.is_some())
     }
 
     /// How many records the log has ever had.

@@ -18,6 +18,8 @@ type Lists = BTreeMap<PublicKey, BTreeSet<PublicKey>>;
 pub struct Outline {
     /// The number in the line `genesis`, or 0.
     pub founded: u64,
+    /// Release 0.4.0 did not save this.
+    pub first_height: Option<u64>,
     pub members: BTreeSet<PublicKey>,
     /// Each producer's `witnesses`, if the members cannot form epochs.
     lists: Option<Lists>,
@@ -30,6 +32,7 @@ impl Outline {
             producers.map(|member| (member.key, member.witnesses.iter().copied().collect()));
         Outline {
             founded: roster.genesis().map_or(0, |genesis| genesis.epoch),
+            first_height: Some(roster.first_height()),
             members: roster.ids().map(|id| roster.member(id).key).collect(),
             lists: (!roster.has_epochs()).then(|| lists.collect()),
         }

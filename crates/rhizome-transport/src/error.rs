@@ -70,6 +70,9 @@ pub enum NotReady {
     /// The host could not store the last block, or the disk does not answer. The node goes on relaying.
     #[error("cannot store blocks: {0}")]
     Disk(String),
+    /// The node has started with a roster that a reload would refuse, and that the witnesses do not bear out.
+    #[error("this node signs and confirms nothing until it has reloaded, because {0}")]
+    Roster(String),
 }
 
 /// Why a block was not published. `Leap`, `NotReady`, `Unconfirmed`, `Disk` and `InDoubt` come only from a

@@ -101,6 +101,7 @@ impl<B: Backend> Mesh<B> {
             denials: Canvasses::for_denials(),
             multicast,
         };
+        mesh.polls.defended.extend(&recovered.defended);
         mesh.apply_roster(now);
         let held = recovered.held.iter().map(SignedHeader::height).chain([recovered.released]);
         for height in held.filter(|height| (Height(1)..=recovered.released).contains(height)) {

@@ -1,5 +1,6 @@
 //! Settings that change, and what an operator sees.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rhizome_link::{Addresses, Dropped, Lines, PeerId, Time};
@@ -8,6 +9,8 @@ use rhizome_multicast::config::{Config, ConfigError};
 use rhizome_multicast::report::{Counters, PeerStatus, Status, in_mbit};
 use rhizome_overlay::{Overlay, Pin, PublicKey, Roster};
 use rhizome_trace::Recorder;
+use rhizome_wire::names::Height;
+use rhizome_wire::spans::Spans;
 
 use super::Mesh;
 use crate::polls::Holdings;
@@ -116,6 +119,28 @@ impl<B: Backend> Mesh<B> {
         let headers = self.table.newest_first().map(|entry| entry.header.fields());
         let disowned = headers.filter(|header| !header.fits(&config.roster)).count();
         Ok((config, disowned))
+    }
+
+    /// Stops [defending](crate::Recovered::defended) any block.
+    pub fn end_defence(&mut self) {
+        self.polls.defended.clear();
+    }
+
+    /// The heights that the node still [defends](crate::Recovered::defended).
+    pub fn defended(&self) -> &BTreeSet<Height> {
+        &self.polls.defended
+    }
+
+    /// The heights that a third of the witnesses have pruned or disowned, by their latest answers.
+    pub fn given_up(&self) -> Spans {
+        self.polls.given_up()
+    }
+
+    /// Takes the witnesses' word over the roster's for where the chain begins.
+    pub(super) fn review_first_height(&mut self) {
+        if let Some(lowest) = self.polls.lowest_held_below(self.table.first_height()) {
+            self.table.lowest_witnessed = lowest;
+        }
     }
 
     /// Bans the members that are cut off, and counts the blocks that the roster disowns.

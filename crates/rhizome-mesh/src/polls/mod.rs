@@ -16,6 +16,7 @@ mod holdings;
 mod lot;
 mod panel;
 mod read;
+mod rosters;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -74,6 +75,8 @@ pub(crate) struct Polls {
     ran_at: Time,
     /// The start, or the end of the last freeze.
     resumed_at: Time,
+    /// The heights of the disowned blocks that this node [defends](rosters).
+    pub defended: BTreeSet<Height>,
 }
 
 impl Polls {
@@ -90,6 +93,7 @@ impl Polls {
             denial: None,
             ran_at: now,
             resumed_at: now,
+            defended: BTreeSet::new(),
         }
     }
 
@@ -365,6 +369,7 @@ impl Polls {
         }
         self.former.take_if(|former| now - former.ended_at > STALE_AFTER);
         self.review(now, own);
+        self.review_defended(own.table.floor());
     }
 
     /// Whether the lot answers and vouches for this node, and the witnesses have been read lately.
@@ -446,6 +451,7 @@ impl Polls {
         let listing = Listing::of(table);
         let oldest = listing.oldest;
         let mut answer = Answer::own(now, listing, table.floor(), closed);
+        self.add_defended(&mut answer);
         let age =
             if hops > 0 { self.add_word(now, &mut answer, is_for_denial) } else { Duration::ZERO };
         let needs = answer.fit(room, oldest) as u16;

@@ -181,6 +181,11 @@ impl Read {
         }
     }
 
+    /// Each member's latest answer, whether or not that is a vote.
+    pub fn answers(&self) -> impl Iterator<Item = (PublicKey, &Answer)> {
+        self.voters.iter().filter_map(|(key, voter)| Some((*key, voter.latest.as_ref()?)))
+    }
+
     /// Whether any member's latest answer lists a height as held.
     pub fn lists(&self, height: Height) -> bool {
         let answers = self.voters.values().filter_map(|voter| voter.latest.as_ref());

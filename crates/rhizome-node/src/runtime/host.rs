@@ -15,6 +15,7 @@ use super::beginnings::Beginnings;
 use super::checks::Checks;
 use super::denials::Denials;
 use super::lookups::Lookups;
+use super::objection::Objection;
 use super::office::Stall;
 use super::own_copies::OwnCopies;
 use super::{Driver, Shared};
@@ -38,13 +39,14 @@ pub struct NodeHost {
     requests: Requests,
     streams: Streams,
     chain: Chain,
+    objection: Objection,
     stall: Stall,
     /// The callers who wait for copies, of as many heights as `chain` waits for.
     confirming: BTreeMap<Height, watch::Sender<Option<Confirmation>>>,
 }
 
 impl NodeHost {
-    pub fn new(shared: Arc<Shared>, chain: Chain) -> Self {
+    pub fn new(shared: Arc<Shared>, chain: Chain, objection: Objection) -> Self {
         let (own_copies, lookups, alarms, checks, denials, requests, stall, confirming) =
             Default::default();
         Self {
@@ -58,6 +60,7 @@ impl NodeHost {
             requests,
             streams: Streams::default(),
             chain,
+            objection,
             stall,
             confirming,
         }
@@ -76,7 +79,9 @@ impl NodeHost {
     /// See [`Streams::feed`].
     pub fn feed(driver: &mut Driver, call: &StreamCall, part: Part) {
         let (now, Driver { host, mesh, .. }) = (driver.now(), driver);
-        if let Some(request) = host.streams.feed(now, (mesh, &mut host.chain), call, part) {
+        if host.objection.readiness().is_ok()
+            && let Some(request) = host.streams.feed(now, (mesh, &mut host.chain), call, part)
+        {
             host.submit(request);
         }
     }
@@ -102,7 +107,9 @@ impl NodeHost {
     /// The disk has synced a block, or has refused it.
     pub fn handle_stored(driver: &mut Driver, height: Height, stored: bool) {
         driver.handle_stored(height, stored);
-        driver.host.chain.handle_stored(driver.now(), &mut driver.mesh, height);
+        if driver.host.objection.readiness().is_ok() {
+            driver.host.chain.handle_stored(driver.now(), &mut driver.mesh, height);
+        }
     }
 
     /// The disk has read a block, or has found it missing or damaged.
@@ -203,6 +210,9 @@ impl NodeHost {
 impl Host for NodeHost {
     fn handle_event(&mut self, now: Time, mesh: &mut Mesh, event: Event) {
         if let Event::Message(message) = event {
+            if self.objection.readiness().is_err() {
+                return;
+            }
             self.chain.handle_message(now, mesh, &*self.shared, &message);
             self.answer_callers();
         } else if let Some(request) = self.requests.for_event(event, Bytes::len) {
@@ -239,6 +249,7 @@ impl Host for NodeHost {
         mesh: &Mesh,
         call: &Publish,
     ) -> Result<(), PublishError> {
+        self.objection.readiness().map_err(PublishError::NotReady)?;
         self.chain.check_signing(now, mesh, call.height, call.may_leap)
     }
 
@@ -258,6 +269,7 @@ impl Host for NodeHost {
         self.beginnings.handle_timeout(now, mesh);
         self.checks.handle_timeout(now, mesh, &self.shared);
         self.denials.handle_timeout(now, mesh);
+        self.objection.review(mesh, &self.shared);
         self.own_copies.handle_timeout(now, &self.shared);
         while let Some(name) = self.lookups.poll_overdue(now) {
             mesh.handle_loaded(now, name, None);
@@ -275,6 +287,7 @@ impl Host for NodeHost {
     }
 
     fn readiness(&self) -> Result<(), NotReady> {
+        self.objection.readiness()?;
         self.shared
             .trouble()
             .map_or_else(|| self.chain.readiness(), |error| Err(NotReady::Disk(error)))

@@ -1,46 +1,88 @@
-//! Whether a node takes a roster, given what its log and its epoch say.
+//! Whether a node takes a roster, given what its log and its epoch say. A start, a reload, a `PUT` and `config check`
+//! all ask [`judge_roster`], and differ only in what they know.
 
-use rhizome_mesh::{Epoch, Roster};
+use rhizome_mesh::{Backend, Epoch, Height, Mesh, Roster, Time};
 
 use crate::ConfigError;
-use crate::chain::Records;
-use crate::config::{check_first_height, check_none_disowned};
 use crate::store::{Ledger, Outline};
-use crate::succession::{self, Descent, Occasion, newest_block};
+use crate::succession;
 
-/// Checks the `next` roster of a running node.
-pub fn check_reload(
-    in_force: &Roster,
-    next: &Roster,
-    records: &impl Records,
-    epoch: Option<&Epoch>,
-    may_disown: bool,
-) -> Result<(), ConfigError> {
-    if next.first_height() > in_force.first_height() {
-        let ledger = records.ledger();
-        check_first_height(next, &ledger)?;
-        if !ledger.is_whole() {
-            return Err(ConfigError::FirstHeightRaised);
-        }
-    }
-    if !may_disown {
-        let ledger = records.ledger();
-        let new = ledger.disowned_by(next).filter(|block| !block.is_disowned_by(in_force));
-        check_none_disowned(&Vec::from_iter(new.map(|block| block.height)))?;
-    }
-    let newest = newest_block(&records.ledger());
-    succession::check(&Outline::of(in_force), next, epoch.map(Descent::of), newest, Occasion::Edit)
+/// How far a node's last roster and its epoch can be taken for the network's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Knowledge {
+    /// The node has not caught up since its start. Any number of rosters may have passed it by.
+    Starting,
+    /// It had caught up, but the witnesses do not answer now.
+    OutOfTouch,
+    /// It is up to date, or the operator asks what a node that is would say.
+    Current,
 }
 
-/// Checks the `next` roster against a data directory, in which the `last` one was in force.
-pub fn check_against_disk(
-    last: Option<&Outline>,
-    next: &Roster,
+/// What a roster is judged against.
+pub struct Past<'a> {
+    /// The node's last roster, if it has had one.
+    pub last: Option<Outline>,
+    /// Its log.
+    pub ledger: &'a Ledger,
+    /// Its epoch.
+    pub epoch: Option<Epoch>,
+    /// Whether those may be out of date.
+    pub knowledge: Knowledge,
+}
+
+/// Refuses a roster that would hide blocks, or whose witnesses could not safely follow those in office.
+pub fn judge_roster(next: &Roster, past: &Past<'_>) -> Result<(), ConfigError> {
+    let first = next.first_height();
+    if let Some(block) = past.ledger.lowest_block().filter(|&block| block < first) {
+        return Err(ConfigError::BlockBeforeFirstHeight { first, block });
+    }
+    let Some(last) = &past.last else { return Ok(()) };
+    // Earlier releases forgot the lowest block.
+    if past.knowledge != Knowledge::Starting
+        && last.first_height.is_some_and(|last| last < first)
+        && !past.ledger.is_whole()
+    {
+        return Err(ConfigError::FirstHeightRaised);
+    }
+    succession::check(last, next, past)
+}
+
+/// Judges the `next` roster of a running node.
+pub fn check_reload<B: Backend>(
+    now: Time,
+    mesh: &Mesh<B>,
     ledger: &Ledger,
-    saved_epoch: &[u8],
-    occasion: Occasion,
+    next: &Roster,
+    may_disown: bool,
 ) -> Result<(), ConfigError> {
-    check_first_height(next, ledger)?;
-    let Some(last) = last else { return Ok(()) };
-    succession::check(last, next, Descent::saved(saved_epoch), newest_block(ledger), occasion)
+    let knowledge = if !mesh.has_caught_up() {
+        Knowledge::Starting
+    } else if mesh.is_out_of_touch(now) {
+        Knowledge::OutOfTouch
+    } else {
+        Knowledge::Current
+    };
+    let (last, epoch) = (Some(Outline::of(mesh.roster())), mesh.epoch().cloned());
+    judge_roster(next, &Past { last, ledger, epoch, knowledge })?;
+    if may_disown {
+        return Ok(());
+    }
+    // A node that is behind may need this very roster in order to catch up, and so to prune those blocks.
+    let given_up =
+        if knowledge == Knowledge::Current { Default::default() } else { mesh.given_up() };
+    let needs_consent = ledger.disowned_by(next).filter(|block| {
+        let height = Height(block.height);
+        !given_up.contains(height)
+            && (!block.is_disowned_by(mesh.roster()) || mesh.defended().contains(&height))
+    });
+    check_none_disowned(needs_consent.map(|block| block.height))
+}
+
+/// Rejects a roster that disowns the blocks at these heights, if there are any.
+pub(crate) fn check_none_disowned(heights: impl Iterator<Item = u64>) -> Result<(), ConfigError> {
+    let heights = Vec::from_iter(heights);
+    let Some((&lowest, &highest)) = heights.iter().min().zip(heights.iter().max()) else {
+        return Ok(());
+    };
+    Err(ConfigError::Disowning { count: heights.len(), lowest, highest })
 }

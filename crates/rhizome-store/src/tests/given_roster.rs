@@ -50,3 +50,23 @@ fn only_another_value_makes_another_edition() {
     assert_ne!(edition("a = 1"), edition("a = 2"));
     assert_ne!(edition("a = "), edition("b = "));
 }
+
+#[test]
+fn a_comment_makes_no_other_edition_of_a_file_with_the_highest_number() {
+    let edition = |text: String| Edition::of(text.as_bytes());
+    let file = format!("[[member]]\nlast_height = {}\n", u64::MAX);
+    assert_eq!(edition(format!("{file}# today")), edition(file.clone()));
+    assert_ne!(edition(file.replace("615", "614")), edition(file));
+}
+
+#[test]
+fn the_editions_that_the_last_release_saved_still_match_their_files() {
+    let large = format!("a = {}", u64::MAX);
+    for (file, hashed) in
+        [("b = 'x'\n[[a]]\nc = 1", r#"{"a":[{"c":1}],"b":"x"}"#), (&large, &large)]
+    {
+        let rest = format!("# replaces {}\n", blake3::hash(hashed.as_bytes()));
+        let saved = format!("# checksum {}\n{rest}", blake3::hash(rest.as_bytes()));
+        assert!(GivenRoster::parse(saved.as_bytes()).unwrap().replaces.is_of(file.as_bytes()));
+    }
+}

@@ -1,12 +1,15 @@
 //! Rosters that disown blocks which nodes hold.
 
-use std::fs;
 use std::process::Command;
+use std::time::Duration;
+use std::{fs, thread};
 
-use rhizome_node::{Entry, Member, Positions, Roster, Schedule};
+use rhizome_node::{Member, Positions, Roster, Schedule};
 
 use crate::commands::client;
-use crate::membership::{laid_out, reload_disowning, roster, roster_file, start_with};
+use crate::membership::{
+    gaps_before, laid_out, reload, reload_disowning, roster, roster_file, start_with,
+};
 use crate::network::{Network, Node, block, eventually, rhizome};
 
 fn check(node: &Node) -> Command {
@@ -103,48 +106,113 @@ fn a_node_that_lacks_disowned_blocks_names_the_cause_and_reports_each_as_a_gap()
     }
     eventually("the watermark passes", || (empty.block(7).status == 410).then_some(()));
     assert_eq!(producer.publish(21, &block(21)).status, 201);
-    let mut stream = empty.stream(None);
-    let entries = std::iter::from_fn(|| stream.entry())
-        .take_while(|entry| !matches!(entry, Entry::Delivered(block) if block.height == 21));
-    let gaps = entries.filter_map(|entry| match entry {
-        Entry::Gap(gap) => Some((gap.from, gap.to)),
-        _ => None,
-    });
-    assert_eq!(Vec::from_iter(gaps), [(2, 2), (4, 4), (6, 6)]);
+    assert_eq!(gaps_before(empty, 21), [(2, 2), (4, 4), (6, 6)]);
 }
 
-#[test]
-fn a_start_warns_of_disowned_blocks_and_none_is_lost_denied_or_replaced() {
+#[track_caller]
+fn assert_objects(node: &Node) {
+    let refusal = node.get("/readyz").assert_error(503, "not_ready");
+    let said = refusal["message"].as_str().unwrap();
+    assert!(said.contains("disowns 3 blocks") && said.contains("reload --disown"), "{said}");
+}
+
+/// The five others start at once without node 1's entry, the last with an empty disk.
+fn all_restarted_without_an_entry() -> (Network, Vec<Member>) {
     let (mut network, members) = after_six_turns();
     let without = taking_turns(&members, &[0, 2, 3, 4, 5]);
     drop(network.nodes.remove(1));
     network.nodes.iter_mut().for_each(Node::kill);
     fs::remove_dir_all(&network.nodes[4].files.data_dir).unwrap();
     network.nodes.iter_mut().for_each(|node| start_with(node, &without));
+    (network, members)
+}
+
+#[test]
+fn a_start_that_disowns_blocks_stops_the_chain_and_none_is_lost_denied_or_replaced() {
+    let (mut network, members) = all_restarted_without_an_entry();
+    // A second start is no consent either.
+    network.nodes[0].kill();
+    network.nodes[0].start();
     let [holders @ .., empty] = &network.nodes[..] else { unreachable!() };
+    empty.await_blocks([1, 3, 5]);
+    // Time for the holders to poll each other.
+    thread::sleep(Duration::from_secs(5));
     for node in holders {
-        let warning = eventually("the start warns", || {
-            node.log().lines().find(|line| line.contains("disowns blocks")).map(str::to_owned)
-        });
-        assert!(
-            warning.contains("WARN") && warning.contains("count=3 lowest=2 highest=6"),
-            "{warning}"
-        );
+        assert_objects(node);
         node.await_blocks(1..=6);
     }
-    empty.await_blocks([1, 3, 5]);
-    empty.await_ready();
     for height in [2, 4, 6] {
         holders[0].publish(height, b"another block").assert_error(409, "conflict");
         empty.block(height).assert_error(503, "not_ready");
     }
+    holders[0].put(7, &block(7)).assert_error(503, "not_ready");
+    assert_eq!(empty.get("/readyz").status, 503, "it is ready without confirmed blocks");
+    assert_refused(&mut client(&holders[0], &["reload"]));
 
-    for node in &mut network.nodes {
+    let whole = taking_turns(&members, &[0, 1, 2, 3, 4, 5]);
+    network.nodes[..2].iter().for_each(|node| drop(reload(node, &whole)));
+    for node in &mut network.nodes[2..] {
         node.kill();
-        start_with(node, &taking_turns(&members, &[0, 1, 2, 3, 4, 5]));
+        start_with(node, &whole);
     }
+    network.spread([7]);
     for node in &network.nodes {
-        node.await_blocks(1..=6);
-        node.assert_delivered_once(1..=6);
+        node.await_blocks(1..=7);
+        node.assert_delivered_once(1..=7);
     }
+}
+
+#[test]
+fn witnesses_that_start_with_a_disowning_roster_confirm_nothing() {
+    let (mut network, members) = after_six_turns();
+    let without = taking_turns(&members, &[0, 2, 3, 4, 5]);
+    for node in &mut network.nodes[2..] {
+        node.kill();
+        start_with(node, &without);
+    }
+    let answer = eventually("the producer signs", || {
+        Some(network.nodes[0].put(7, &block(7)))
+            .filter(|answer| answer.json()["error"] != "not_ready")
+    });
+    answer.assert_error(503, "unconfirmed");
+    network.nodes[2..].iter().for_each(assert_objects);
+}
+
+#[test]
+fn the_consent_of_a_third_of_the_witnesses_ends_the_others_objection() {
+    let (network, _) = all_restarted_without_an_entry();
+    for node in &network.nodes[2..4] {
+        assert_objects(node);
+        assert!(client(node, &["reload", "--disown"]).output().unwrap().status.success());
+    }
+    for node in &network.nodes[..4] {
+        eventually("the consent is on disk", || {
+            check(node).output().ok()?.status.success().then_some(())
+        });
+        assert!(!node.get("/v1/status").json()["reason"].to_string().contains("disowns"));
+    }
+}
+
+#[test]
+fn a_node_that_was_down_while_a_producer_was_retired_resumes_unaided() {
+    let (mut network, mut members) = after_six_turns();
+    network.nodes[1].start();
+    network.nodes[5].kill();
+    members[1].last_height = Some(6);
+    let retired = taking_turns(&members, &[0, 1, 2, 3, 4, 5]);
+    network.nodes[..5].iter().for_each(|node| drop(reload(node, &retired)));
+    network.spread(7..=20);
+    let without = taking_turns(&members, &[0, 2, 3, 4, 5]);
+    for node in [0, 2, 3, 4].map(|at| &network.nodes[at]) {
+        node.await_office(5);
+        eventually("the watermark passes", || (node.block(7).status == 410).then_some(()));
+        reload(node, &without);
+    }
+    network.nodes[1].kill();
+    start_with(&mut network.nodes[5], &without);
+    network.nodes[5].await_ready();
+    network.nodes[5].await_office(5);
+    // Each quorum now needs its receipts.
+    network.nodes[4].kill();
+    network.spread([21]);
 }

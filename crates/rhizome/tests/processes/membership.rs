@@ -16,7 +16,8 @@ use serde_json::json;
 
 use crate::bad_input::assert_refused;
 use crate::commands::{client, text};
-use crate::network::{Network, Node, addresses, block, eventually};
+use crate::epochs::await_status;
+use crate::network::{Network, Node, addresses, block, eventually, rhizome};
 use crate::position::set_position;
 
 /// Nodes that each have a roster file of their own, and the entries of all of them.
@@ -272,13 +273,54 @@ fn a_first_height_above_a_block_is_refused_by_a_reload_and_by_a_start() {
 }
 
 #[test]
-fn a_reload_cannot_raise_the_first_height_once_the_log_has_forgotten_the_first_blocks() {
+fn nothing_raises_the_first_height_once_the_log_has_forgotten_the_first_blocks() {
     // A producer's log has three records for each block, and keeps 4,096.
-    let (network, from) = alone_with_blocks(1..=1600);
-    let node = &network.nodes[0];
+    let (mut network, from) = alone_with_blocks(2..=1600);
+    let node = &mut network.nodes[0];
     fs::write(roster_file(node), from(2).to_toml()).unwrap();
     assert_refused(&mut client(node, &["reload"]), "cannot raise `first_height`");
     reload(node, &from(1));
+    node.kill();
+    fs::write(roster_file(node), from(3).to_toml()).unwrap();
+    let config = node.files.config.to_str().unwrap();
+    assert_refused(&mut rhizome(["config", "check", "--config", config]), "a block at height 2");
+    assert_refused(&mut node.command(), "a block at height 2");
+    start_with(node, &from(2));
+}
+
+#[test]
+fn an_empty_node_reports_the_confirmed_blocks_below_its_rosters_first_height_as_a_gap() {
+    let (mut network, members) = laid_out(4, |layout| {
+        layout.nodes.iter_mut().for_each(|node| node.settings.retain_blocks = Some(8));
+    });
+    let right = roster(Schedule::Any, &members, &[0, 1, 2, 3]);
+    network.nodes.iter_mut().for_each(|node| start_with(node, &right));
+    network.spread(1..=6);
+    let empty = &mut network.nodes[3];
+    empty.kill();
+    fs::remove_dir_all(&empty.files.data_dir).unwrap();
+    start_with(empty, &right.with_first_height(4.try_into().unwrap()));
+    empty.await_blocks(4..=6);
+    await_status(empty, &["epoch    0"]);
+    // Time for a poll of the witnesses.
+    thread::sleep(Duration::from_secs(5));
+    network.spread(7..=20);
+    let empty = &network.nodes[3];
+    eventually("the watermark passes", || (empty.block(7).status == 410).then_some(()));
+    network.spread([21]);
+    assert_eq!(gaps_before(empty, 21), [(1, 3)]);
+}
+
+/// The gaps that a node has reported before it delivered the block at a height.
+pub fn gaps_before(node: &Node, height: u64) -> Vec<(u64, u64)> {
+    let mut stream = node.stream(None);
+    let entries = std::iter::from_fn(|| stream.entry())
+        .take_while(|entry| !matches!(entry, Entry::Delivered(block) if block.height == height));
+    let gaps = entries.filter_map(|entry| match entry {
+        Entry::Gap(gap) => Some((gap.from, gap.to)),
+        _ => None,
+    });
+    gaps.collect()
 }
 
 #[test]
@@ -374,14 +416,7 @@ fn blocks_of_a_replaced_key_that_a_node_missed_are_a_gap() {
     }
     eventually("the watermark passes", || (away.block(7).status == 410).then_some(()));
     assert_eq!(producer.publish(21, &block(21)).status, 201);
-    let mut stream = away.stream(None);
-    let entries = std::iter::from_fn(|| stream.entry())
-        .take_while(|entry| !matches!(entry, Entry::Delivered(it) if it.height == 21));
-    let gaps = entries.filter_map(|entry| match entry {
-        Entry::Gap(gap) => Some((gap.from, gap.to)),
-        _ => None,
-    });
-    assert_eq!(Vec::from_iter(gaps), [(4, 6)], "the missed heights are not one gap");
+    assert_eq!(gaps_before(away, 21), [(4, 6)], "the missed heights are not one gap");
 }
 
 #[test]

@@ -43,6 +43,7 @@ fn two_of_seven() -> (Network, Vec<Member>, String) {
     let first = roster(Schedule::Any, &members, &ALL[..2]);
     network.nodes[..2].iter_mut().for_each(|node| start_with(node, &first));
     network.spread([1]);
+    network.nodes[..2].iter().for_each(Node::await_ready);
     let status = await_status(&network.nodes[1], &["genesis = "]);
     let line = status.lines().find(|line| line.starts_with("genesis = ")).unwrap();
     (network, members, line.to_owned())
@@ -65,7 +66,7 @@ fn newcomers_that_would_be_a_quorum_need_the_line_that_the_refusal_gives() {
     }
     let node = &mut network.nodes[1];
     node.kill();
-    assert_refused(&mut node.command(), &line);
+    assert_refused(&mut check(node), &line);
 
     let next = Roster::parse(&format!("{line}\n{}", next.to_toml())).unwrap();
     network.nodes[1..4].iter_mut().for_each(|node| start_with(node, &next));
@@ -102,6 +103,58 @@ fn newcomers_with_over_two_thirds_of_the_stake_must_join_without_it_first() {
     network.spread([2]);
 }
 
+/// Five newcomers get most of the stake in two steps, while the last of four founders is down. No roster has a `genesis`.
+fn a_founder_misses_two_rosters() -> (Network, Roster) {
+    let (mut network, mut members) = laid_out(9, |_| {});
+    let first = roster(Schedule::Any, &members, &ALL[..4]);
+    network.nodes[..4].iter_mut().for_each(|node| start_with(node, &first));
+    network.spread([1]);
+    network.nodes[3].await_office(4);
+    network.nodes[3].kill();
+    let [between, last] = [0, 5].map(|stake| {
+        members[4..].iter_mut().for_each(|member| member.stake = stake);
+        roster(Schedule::Any, &members, &Vec::from_iter(0..9))
+    });
+    network.nodes[..3].iter().for_each(|node| drop(reload(node, &between)));
+    network.nodes[4..].iter_mut().for_each(|node| start_with(node, &between));
+    network.nodes[4..].iter().for_each(Node::await_ready);
+    (0..3).chain(4..9).for_each(|at| drop(reload(&network.nodes[at], &last)));
+    network.nodes[0].await_office(9);
+    network.spread([2]);
+    (network, last)
+}
+
+#[test]
+fn a_founder_that_has_missed_two_rosters_takes_the_one_in_force_from_its_client() {
+    let (mut network, in_force) = a_founder_misses_two_rosters();
+    let founder = &mut network.nodes[3];
+    founder.start();
+    let answer = founder.request("PUT", "/v1/roster", &[], in_force.to_toml().as_bytes());
+    assert_eq!(answer.status, 200, "{}", answer.json());
+    founder.await_office(9);
+    founder.await_ready();
+}
+
+#[test]
+fn a_founder_that_has_missed_two_rosters_starts_with_the_one_in_force() {
+    let (mut network, in_force) = a_founder_misses_two_rosters();
+    start_with(&mut network.nodes[3], &in_force);
+    network.nodes[3].await_office(9);
+    network.nodes[3].await_ready();
+}
+
+#[test]
+fn the_witnesses_in_office_are_no_newcomers_after_a_roster_that_was_cut_short() {
+    let (mut network, members) = laid_out(7, |_| {});
+    let [short, whole] = [2, 7].map(|len| roster(Schedule::Any, &members, &ALL[..len]));
+    network.nodes.iter_mut().for_each(|node| start_with(node, &whole));
+    network.spread([1]);
+    network.nodes[0].await_ready();
+    reload(&network.nodes[0], &short);
+    reload(&network.nodes[0], &whole);
+    network.spread([2]);
+}
+
 #[test]
 fn a_refounding_may_bring_any_number_of_newcomers() {
     let (mut network, members, _) = two_of_seven();
@@ -119,6 +172,7 @@ async fn an_embedded_node_demands_the_line_too() {
     network.nodes[1].kill();
     let config = Config::load(&network.nodes[1].files.config).unwrap();
     let (node, next) = (rhizome_node::Node::start(config).unwrap(), three(&members));
+    node.ready().await.unwrap();
     let Err(ReloadError::Config(ConfigError::GenesisNeeded(genesis))) =
         node.set_roster(next.clone()).await
     else {

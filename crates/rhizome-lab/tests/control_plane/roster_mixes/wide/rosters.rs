@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use rhizome_node::sans_io::{Occasion, Outline, check_against_disk, check_reload};
+use rhizome_mesh::saved_epoch;
+use rhizome_node::sans_io::{Knowledge, Outline, Past, check_reload, judge_roster};
 
 use crate::roster_mixes::story::Story;
 use crate::roster_mixes::{Breach, Seen};
@@ -14,8 +15,7 @@ impl Story {
         let (Some(mesh), Some(_)) = (&this.mesh, &this.store) else { return true };
         // A producer that is replaced may have signed past the end of its term.
         let may_disown = self.cast.kind.is_sole();
-        let verdict =
-            check_reload(&this.config.roster, &next, &this.disk.ledger, mesh.epoch(), may_disown);
+        let verdict = check_reload(self.net.now, mesh, &this.disk.ledger, &next, may_disown);
         let Err(error) = verdict else {
             self.net.nodes[node].disk.roster = Some(next);
             return true;
@@ -36,7 +36,8 @@ impl Story {
         }
         let (disk, next) = (&mut this.disk, &this.config.roster);
         let last = disk.roster.as_deref().map(Outline::of);
-        match check_against_disk(last.as_ref(), next, &disk.ledger, &disk.epoch, Occasion::Start) {
+        let (ledger, epoch) = (&disk.ledger, saved_epoch(&disk.epoch));
+        match judge_roster(next, &Past { last, ledger, epoch, knowledge: Knowledge::Starting }) {
             Ok(()) => {
                 disk.roster = Some(Arc::clone(next));
                 true

@@ -1,0 +1,73 @@
+//! What the answers to polls say of blocks that this node's roster does not admit.
+//!
+//! A node that starts with such blocks cannot tell a wrong roster from one that came into force while it was down. So it
+//! *defends* them: it lists them as held until the others' answers show that nobody needs them. Nodes that all start
+//! with the same wrong roster therefore never take each other's word for consent.
+
+use rhizome_wire::names::Height;
+use rhizome_wire::spans::{self, Spans};
+
+use super::Polls;
+use super::answer::Answer;
+use super::panel::Kind;
+
+impl Polls {
+    /// The heights that a third of the weight have pruned, closed or disowned.
+    pub fn given_up(&self) -> Spans {
+        self.listed_by_a_third(|answer| {
+            // The floor of a cut answer may stand for blocks that are held.
+            let pruned = (!answer.is_cut).then_some(Height::ZERO..=answer.floor);
+            let past = answer.used.iter().cloned().chain(pruned);
+            Spans::from_iter(past).without(&held(answer))
+        })
+    }
+
+    /// The lowest height under `first` at which a third of the weight hold a block.
+    pub fn lowest_held_below(&self, first: Height) -> Option<Height> {
+        let is_below =
+            |answer: &Answer| answer.held.last().is_some_and(|span| *span.start() < first);
+        self.witnesses.answers().find(|(_, answer)| is_below(answer))?;
+        let lowest = *self.listed_by_a_third(held).highest_first().last()?.start();
+        (lowest < first).then_some(lowest)
+    }
+
+    /// Ends the defence of the blocks that are pruned or given up, and of those that no quorum has.
+    pub(super) fn review_defended(&mut self, floor: Height) {
+        if self.defended.is_empty() {
+            return;
+        }
+        let (given_up, read) = (self.given_up(), &self.witnesses);
+        // Without epochs, a block is confirmed by others than this panel.
+        let can_deny = read.panel.kind != Kind::Filed && !read.panel.set.is_empty();
+        self.defended.retain(|height| {
+            let lacks = read.latest(self.resumed_at, |vote| {
+                vote.floor < *height && !vote.held.iter().any(|span| span.contains(height))
+            });
+            let is_unconfirmed = can_deny && read.panel.set.meets_every_quorum(lacks);
+            *height > floor && !given_up.contains(*height) && !is_unconfirmed
+        });
+    }
+
+    /// Lists the defended heights as held.
+    pub(super) fn add_defended(&self, answer: &mut Answer) {
+        if self.defended.is_empty() {
+            return;
+        }
+        let mut held = held(answer);
+        held.extend(self.defended.iter().map(|&height| height..=height));
+        answer.used =
+            Spans::from_iter(answer.used.drain(..)).without(&held).highest_first().collect();
+        answer.held = held.highest_first().collect();
+    }
+
+    fn listed_by_a_third(&self, list: impl Fn(&Answer) -> Spans) -> Spans {
+        let lists =
+            Vec::from_iter(self.witnesses.answers().map(|(key, answer)| (key, list(answer))));
+        let set = &self.witnesses.panel.set;
+        spans::exactly_listed_by(&lists, |lists| set.is_third(lists)).into_iter().collect()
+    }
+}
+
+fn held(answer: &Answer) -> Spans {
+    answer.held.iter().cloned().collect()
+}

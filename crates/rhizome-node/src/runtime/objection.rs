@@ -1,0 +1,39 @@
+//! A start with a roster that disowns blocks on the disk.
+//!
+//! The roster may be a mistake, or may have come into force while the node was down. The mesh
+//! [defends](rhizome_mesh::Recovered::defended) the blocks until the witnesses show which, or until a reload. Meanwhile
+//! the node is unready, and signs and confirms nothing, so that the chain does not go on without those blocks.
+
+use std::sync::Arc;
+
+use rhizome_transport::Mesh;
+use tracing::{info, warn};
+
+use super::Shared;
+use crate::NotReady;
+use crate::sans_io::check_none_disowned;
+
+/// What a reload would have said of the roster, for as long as that holds.
+pub struct Objection(Option<String>);
+
+impl Objection {
+    /// Against disowning the blocks at these heights, if there are any.
+    pub fn to(disowned: &[u64]) -> Objection {
+        let Err(error) = check_none_disowned(disowned.iter().copied()) else {
+            return Objection(None);
+        };
+        warn!(%error, "signing and confirming nothing until the witnesses bear the roster out");
+        Objection(Some(error.to_string()))
+    }
+
+    pub fn readiness(&self) -> Result<(), NotReady> {
+        self.0.clone().map_or(Ok(()), |why| Err(NotReady::Roster(why)))
+    }
+
+    pub fn review(&mut self, mesh: &Mesh, shared: &Shared) {
+        if mesh.defended().is_empty() && self.0.take().is_some() {
+            info!("the roster disowns no block that is still needed");
+            shared.notes.remember_roster(Arc::clone(mesh.roster()));
+        }
+    }
+}
