@@ -372,17 +372,8 @@ impl Config {
     pub(crate) fn check(&self) -> Result<(), ConfigError> {
         let transport = self.for_transport();
         transport.check()?;
-        check_sentries(&transport.for_mesh())?;
+        crate::confirmability::check(&transport.for_mesh())?;
         self.api.check()
-    }
-}
-
-/// A transport has no witnesses, and so does not check this.
-pub(crate) fn check_sentries(config: &rhizome_mesh::Config) -> Result<(), ConfigError> {
-    if crate::chain::lacks_a_public_sentry(config) {
-        Err(ConfigError::NoPublicSentry)
-    } else {
-        Ok(())
     }
 }
 

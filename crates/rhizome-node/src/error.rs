@@ -112,11 +112,26 @@ pub enum ConfigError {
     /// The key, the roster, the pins or a number cannot be used.
     #[error(transparent)]
     Transport(#[from] rhizome_transport::ConfigError),
-    /// The node could never sign, because hidden members forward nothing to its witnesses.
+    /// Only a public member forwards to the witnesses, and other members learn of blocks from the public ones alone.
     #[error(
-        "this hidden producer cannot reach its witnesses; give it a `[[pin]]` of a public member"
+        "this hidden producer cannot reach its witnesses, or other members would not hear of the blocks that those confirm; give it a `[[pin]]` of a public member"
     )]
     NoPublicSentry,
+    /// Each producer would confirm blocks among its own pins, and deny those of the others.
+    #[error(
+        "with several producers and no public member, one could deny a block that another has confirmed; give a member an address and pin it at every producer, or give every producer a `[[pin]]` of every other member"
+    )]
+    NoCommonWitnesses,
+    /// No block could ever get `publish_copies` receipts.
+    #[error(
+        "`publish_copies` is {wanted}, but this producer has only {most} other witnesses and possible neighbours; lower the setting and restart, or give it more pins or `witnesses`"
+    )]
+    TooFewForCopies {
+        /// The setting.
+        wanted: usize,
+        /// How many nodes the producer could ask for receipts.
+        most: usize,
+    },
     /// Nodes that lack the blocks below the roster's `first_height` would report no gap for them.
     #[error(
         "the roster's `first_height` is {first}, but this node has had a block at height {block}; put back the height at which the chain began"

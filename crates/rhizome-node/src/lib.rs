@@ -34,6 +34,7 @@ mod archive;
 mod beginning;
 mod chain;
 mod config;
+mod confirmability;
 mod docket;
 mod error;
 mod evidence;

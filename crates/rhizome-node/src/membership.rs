@@ -9,7 +9,6 @@ use serde::Deserialize;
 use tokio::sync::oneshot;
 use tracing::error;
 
-use crate::config::check_sentries;
 use crate::roster_file::{RosterFiles, forget_given_roster};
 use crate::runtime::{Driver, Shared};
 use crate::sans_io::check_reload;
@@ -182,7 +181,7 @@ impl Node {
         };
         let next =
             self.0.transport.ask(check).await.map_err(rhizome_transport::ReloadError::from)??;
-        Ok(check_sentries(&next)?)
+        Ok(crate::confirmability::check(&next)?)
     }
 }
 

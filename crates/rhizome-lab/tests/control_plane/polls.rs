@@ -899,6 +899,18 @@ fn the_only_public_member_polls_the_listed_witnesses_after_it_has_lost_its_disk(
 }
 
 #[test]
+fn without_such_a_list_it_waits_for_the_producer() {
+    for list in [0..0, 2..4, 3..6] {
+        let mut net = around_a_hub(members(11, 1), std::slice::from_ref(&list));
+        assert_eq!(after_the_hubs_loss(&mut net, &[1, 6, 7, 8, 9, 10], 1), ["not_ready"; 2]);
+        assert!(!net.is_ready(2) && !net.is_ready(1), "{list:?}");
+        net.nodes.iter_mut().for_each(|node| node.side = 0);
+        assert!(net.run_until(30_000, |net| (0..11).all(|node| net.is_ready(node))), "{list:?}");
+        assert_eq!(net.request(1, 1), "200");
+    }
+}
+
+#[test]
 fn but_not_those_of_one_term_among_several() {
     let mut all = members(11, 2);
     (all[0].last_height, all[1].first_height) = (Some(1), Some(2));

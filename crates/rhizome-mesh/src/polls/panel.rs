@@ -51,6 +51,8 @@ pub(super) struct Panel {
     me: PublicKey,
     /// This node has a vote itself.
     has_vote: bool,
+    /// At the only public member: each other producer with its own witnesses. Their blocks may be at none of the other pins.
+    writers: Vec<(PublicKey, WitnessSet)>,
 }
 
 impl Panel {
@@ -81,7 +83,10 @@ impl Panel {
                 config.pins.iter().map(|pin| pin.key).filter(|key| roster.find(key).is_some());
             let pinned = pinned.chain([config.identity.key()]).collect();
             let listed = hidden_list(roster, me).filter(|listed| listed.is_subset(&pinned));
-            Panel::new(Kind::Filed, WitnessSet::of_equals(listed.unwrap_or(pinned)), config)
+            let is_hub = listed.is_none() && roster.public_len() == 1;
+            let writers = if is_hub { writers(roster, me, &pinned) } else { Vec::new() };
+            let set = WitnessSet::of_equals(listed.unwrap_or(pinned));
+            Panel { writers, ..Panel::new(Kind::Filed, set, config) }
         }
     }
 
@@ -102,6 +107,7 @@ impl Panel {
             set: seats.iter().map(|&key| (key, 1)).collect(),
             members,
             has_vote: false,
+            writers: Vec::new(),
             ..*self
         }
     }
@@ -125,14 +131,14 @@ impl Panel {
         let (set, are_peers) = nearest.unwrap_or((all, false));
         members.retain(|(_, key)| set.contains(key));
         let (kind, me) = (Kind::Pins { are_peers }, config.identity.key());
-        Panel { kind, set, members, me, has_vote: false }
+        Panel { kind, set, members, me, has_vote: false, writers: Vec::new() }
     }
 
     fn new(kind: Kind, set: WitnessSet, config: &Config) -> Panel {
         let me = config.identity.key();
         let others = set.keys().filter(|key| *key != me);
         let members = others.filter_map(|key| Some((config.roster.find(&key)?, key))).collect();
-        Panel { kind, has_vote: set.contains(&me), set, members, me }
+        Panel { kind, has_vote: set.contains(&me), set, members, me, writers: Vec::new() }
     }
 
     /// Whether the members answer only once they are up to date themselves.
@@ -192,6 +198,11 @@ impl Panel {
         let is_excused = |key: &PublicKey| *key == self.me || cut_off.contains(key);
         self.is_enough(votes, false)
             && (self.is_second_hand() || self.set.is_most_besides(is_excused, votes))
+            && self.writers.iter().all(|(producer, witnesses)| {
+                is_excused(producer)
+                    || votes(producer)
+                    || witnesses.meets_every_quorum(|key| *key != self.me && votes(key))
+            })
     }
 
     /// Whether they are half of the others as well, whatever this node weighs.
@@ -240,4 +251,18 @@ fn hidden_list(roster: &Roster, me: PeerId) -> Option<BTreeSet<PublicKey>> {
     });
     let first = lists.next()?.filter(|list| list.len() >= SPARES_ONE)?;
     lists.all(|other| other.as_ref() == Some(&first)).then_some(first)
+}
+
+/// The other producers among the `pinned` members, each with those of whom a quorum confirm its blocks.
+fn writers(
+    roster: &Roster,
+    me: PeerId,
+    pinned: &BTreeSet<PublicKey>,
+) -> Vec<(PublicKey, WitnessSet)> {
+    let others = roster.producers().iter().filter(|&&id| id != me).map(|&id| roster.member(id));
+    let writers = others.filter(|producer| pinned.contains(&producer.key)).map(|producer| {
+        let witnesses = producer.witnesses.iter().copied().chain([producer.key]);
+        (producer.key, WitnessSet::of_equals(witnesses))
+    });
+    writers.collect()
 }

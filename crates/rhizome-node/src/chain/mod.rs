@@ -34,7 +34,7 @@ pub use self::receipts::Confirmation;
 use self::receipts::{Call, Receipts};
 use self::unconfirmed::Unconfirmed;
 use self::wire::{CLOSED, DECLINED, History, MAX_RUNS, Nonce, Said};
-pub(crate) use self::witnesses::lacks_a_public_sentry;
+pub(crate) use self::witnesses::cannot_reach_its_witnesses;
 use self::witnesses::{Witnesses, office_of};
 use crate::store::Ledger;
 use crate::{NotReady, PublishError};

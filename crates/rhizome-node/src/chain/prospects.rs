@@ -9,6 +9,7 @@ use rhizome_mesh::wire::Digest;
 use rhizome_mesh::{Backend, Height, Mesh, PublicKey, Time, Votes};
 
 use super::witnesses::{Witnesses, office_of};
+use crate::confirmability;
 
 /// A producer asks only its witnesses and its neighbours for copies. With fewer neighbours than this it can expect
 /// more, if the roster has them.
@@ -114,8 +115,7 @@ impl Prospects {
     }
 }
 
-/// `publish_copies`, or as many other nodes as this one could ever hear from.
 fn wanted_copies<B: Backend>(mesh: &Mesh<B>, witnesses: &Witnesses) -> usize {
     let config = mesh.config();
-    config.publish_copies.min(config.possible_sources().max(witnesses.others().count()))
+    confirmability::wanted_copies(config, config.possible_sources().max(witnesses.others().count()))
 }

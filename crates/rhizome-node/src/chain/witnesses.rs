@@ -6,24 +6,17 @@
 use std::sync::Arc;
 
 use rhizome_mesh::wire::{Digest, Phase};
-use rhizome_mesh::{
-    Backend, Config, Height, Mesh, PeerId, PublicKey, Roster, Standing, Votes, WitnessSet,
-};
+use rhizome_mesh::{Backend, Config, Height, Mesh, PeerId, PublicKey, Roster, Votes, WitnessSet};
 
 /// In place of an epoch's digest: the sender is not in office.
 pub(super) const NO_OFFICE: Digest = [0; _];
 
-/// Whether this is a hidden producer that could never reach a quorum of its witnesses. Only a public
-/// member forwards its questions, so without one among its pins it reaches only those that it pins.
-pub(crate) fn lacks_a_public_sentry(config: &Config) -> bool {
-    let is = |key: &PublicKey, standing| config.roster.standing_of(key) == standing;
-    let is_pinned = |key: &PublicKey| config.pins.iter().any(|pin| pin.key == *key);
-    let witnesses = Witnesses::without_epochs(config);
-    is(&config.identity.key(), Standing::Hidden)
-        && !witnesses.is_off
-        && !config.pins.iter().any(|pin| is(&pin.key, Standing::Public))
-        && (config.roster.has_epochs()
-            || !witnesses.have_answered(&|key| is_pinned(key) && is(key, Standing::Hidden), true))
+/// Whether a producer's pins are too few of its witnesses, in a roster with no public member to forward its questions.
+pub(crate) fn cannot_reach_its_witnesses(config: &Config) -> bool {
+    let is_pinned = |key: &PublicKey| {
+        config.roster.find(key).is_some() && config.pins.iter().any(|pin| pin.key == *key)
+    };
+    !Witnesses::without_epochs(config).have_answered(&is_pinned, true)
 }
 
 /// This node's witnesses under one roster and one epoch.

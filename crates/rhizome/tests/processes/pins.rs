@@ -255,6 +255,8 @@ fn with_only_a_hidden_pin(nodes: usize) -> (Network, Roster) {
     network.spread([1]);
 
     let (producer, refusal) = (&network.nodes[0], "cannot reach its witnesses");
+    let said = output(["config", "check", "--config", producer.files.config.to_str().unwrap()]);
+    assert!(said.contains("one source"), "{said}");
     let mut settings = Settings::read(&producer.files.config).unwrap();
     let Member { address, key, link_key, .. } = members[1].clone();
     settings.pins = vec![Pin { address, key, link_key }];
@@ -282,13 +284,63 @@ fn a_hidden_producer_that_could_not_reach_its_witnesses_is_refused() {
 }
 
 #[test]
-fn beside_one_public_member_a_producer_needs_no_forwarding_to_a_witness_that_it_pins() {
+fn beside_one_public_member_a_producer_must_pin_that_whatever_witnesses_it_lists() {
     let (network, listed) = with_only_a_hidden_pin(3);
     let producer = &network.nodes[0];
     let genesis = rhizome_node::Genesis::after(0, &listed.wish(3), 2);
-    reload(producer, &listed.with_genesis(genesis));
-    let said = output(["config", "check", "--config", producer.files.config.to_str().unwrap()]);
-    assert!(said.contains("one source"), "{said}");
+    let listed = listed.with_genesis(genesis);
+    fs::write(roster_file(producer), listed.to_toml()).unwrap();
+    assert_refused(&mut client(producer, &["reload"]), "`[[pin]]` of a public member");
+
+    let mut members = Vec::from_iter(listed.ids().map(|id| listed.member(id).clone()));
+    members[1].address = network.nodes[1].address.into();
+    repin(producer, &[&members[1], &members[2]], &listed);
+    repin(&network.nodes[1], &[&members[0], &members[2]], &listed);
+    reload(&network.nodes[2], &listed);
+    network.spread([3]);
+    network.nodes[2].signal(rustix::process::Signal::STOP);
+    assert_eq!(producer.put(4, &block(4)).status, 503, "the public member could deny this block");
+}
+
+#[test]
+fn with_no_public_member_each_of_several_producers_must_pin_everybody() {
+    let hidden = |pins: [&[usize]; 3]| {
+        Network::laid_out(3, |layout| {
+            layout.nodes[1].producer = true;
+            (0..3).for_each(|node| place(layout, node, Standing::Hidden, pins[node]));
+        })
+    };
+    let apart = hidden([&[2], &[2], &[]]);
+    let check = ["config", "check", "--config", apart.nodes[0].files.config.to_str().unwrap()];
+    assert_refused(&mut rhizome(check), "a `[[pin]]` of every other member");
+    hidden([&[1, 2], &[2], &[]]).start().spread([1]);
+}
+
+#[test]
+fn a_producer_is_refused_more_copies_than_its_pins_and_witnesses_could_give() {
+    let (mut network, mut members) = laid_out(5, |layout| {
+        place(layout, 0, Standing::Hidden, &[1, 2, 3]);
+        layout.nodes[0].settings.publish_copies = Some(4);
+    });
+    let keys = Vec::from_iter(members.iter().map(|member| member.key));
+    let [short, enough] = [3, 5].map(|end| {
+        members[0].witnesses = keys[1..end].to_vec();
+        roster(Schedule::Any, &members, &[0, 1, 2, 3, 4])
+    });
+    let (producer, refusal) =
+        (&network.nodes[0], "`publish_copies` is 4, but this producer has only 3");
+    fs::write(roster_file(producer), short.to_toml()).unwrap();
+    let check = ["config", "check", "--config", producer.files.config.to_str().unwrap()];
+    assert_refused(&mut rhizome(check), refusal);
+    assert_refused(&mut producer.command(), refusal);
+
+    network.nodes.iter_mut().for_each(|node| start_with(node, &enough));
+    network.spread([1]);
+    network.nodes[4].kill();
+    let producer = &network.nodes[0];
+    producer.put(2, &block(2)).assert_error(503, "unconfirmed");
+    fs::write(roster_file(producer), short.to_toml()).unwrap();
+    assert_refused(&mut client(producer, &["reload"]), refusal);
 }
 
 #[test]
