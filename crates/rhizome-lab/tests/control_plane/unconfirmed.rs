@@ -1,6 +1,6 @@
 //! A producer pushes no block out of the window that it has accepted and not confirmed.
 
-use rhizome_mesh::{Height, Schedule};
+use rhizome_mesh::{Height, Roster, Schedule};
 
 use crate::net::{Net, bytes, members, roster};
 
@@ -45,6 +45,14 @@ fn heal_and_go_on(net: &mut Net, next: u64) {
     for node in 0..7 {
         assert_eq!(net.undelivered(node, 1..next + 2 * RETAIN), 0, "node {node}");
     }
+}
+
+#[test]
+fn a_block_that_a_reload_disowns_while_it_is_being_signed_holds_up_no_later_one() {
+    let mut net = running(1, Schedule::Any);
+    assert_eq!(net.publish(0, 21, bytes(21, 5000, 0)), Ok(()));
+    net.reload(&Roster::new("control", 1500, 2000, Schedule::Any, members(7, 1)).unwrap());
+    assert_eq!(offer(&mut net, 22..=100), None);
 }
 
 #[test]

@@ -19,7 +19,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::bad_input::assert_refused;
 use crate::commands::text;
-use crate::membership::{laid_out, roster, start_with};
+use crate::membership::{laid_out, reload, reload_disowning, roster, start_with};
 use crate::network::{Network, Node, block, edit, eventually, noise, rhizome};
 use crate::streaming::{Upload, assert_clean};
 
@@ -126,6 +126,34 @@ fn a_running_producer_goes_from_its_key_file_to_one_key_and_the_next_and_all_its
     );
     let longest_note = format!("/v1/blocks/5?note={}", "ab".repeat(Header::MAX_NOTE));
     assert_eq!(network.nodes[0].request("PUT", &longest_note, &[], &block(5)).status, 201);
+}
+
+#[test]
+fn a_block_under_a_key_that_has_been_replaced_gets_a_final_answer() {
+    let (network, members, home) = started(4, 1);
+    let _signer = home.start("signer", &["1", "2"]);
+    network.spread([1]);
+    let (producer, next) = (&network.nodes[0], with_signers(&members, &[from(1, 1), from(2, 2)]));
+    network.nodes[1..].iter().for_each(|node| drop(reload(node, &next)));
+    assert_eq!(producer.request("PUT", "/v1/blocks/2?confirm=false", &[], &block(2)).status, 202);
+    reload_disowning(producer, &next);
+    producer.publish(2, &block(2)).assert_error(409, "too_old");
+    network.spread([3]);
+}
+
+#[test]
+fn a_new_signers_key_cures_a_wrong_leap() {
+    let (mut network, members, home) = started(4, 1);
+    let _signer = home.start("signer", &["1", "2"]);
+    network.spread([1]);
+    let leap = network.nodes[0].request("PUT", "/v1/blocks/5000000?leap=true", &[], b"leap");
+    assert_eq!(leap.status, 201);
+    let next = with_signers(&members, &[from(1, 1), from(2, 2)]);
+    network.nodes.iter().for_each(|node| drop(reload_disowning(node, &next)));
+    network.spread([2]);
+    network.nodes[0].kill();
+    network.nodes[0].start();
+    network.spread([3]);
 }
 
 #[test]

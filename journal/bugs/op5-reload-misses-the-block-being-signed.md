@@ -1,0 +1,13 @@
+# OP5. A reload during a signature stops the chain one window later
+
+**Status:** fixed. **Found by:** an outside tester of the operator's tools.
+
+**How it showed.** A reload changed the signer's key from the height that a slow signer had in hand. One window later the producer was `busy` for up to a minute, with all nodes up. Real processes.
+
+**Cause.** Only a reload marked entries as disowned. This one was listed afterwards, so the producer guarded a block that nobody would take.
+
+**Fix.** Each entry is checked against the roster as it is listed. Its client gets [a 409](op3-disowned-own-block-has-no-final-answer.md).
+
+**Test.** `a_block_that_a_reload_disowns_while_it_is_being_signed_*` in `crates/rhizome-lab/tests/control_plane/unconfirmed.rs`.
+
+**Cost.** That reload still passes without `--disown`, as the log does not have the block yet.
