@@ -23,3 +23,5 @@ the witness *inherits* that block's name (`epochs/inherited.rs`). The name is sy
 **Test.** `nor_do_those_that_heard_a_loser_first` in `crates/rhizome-lab/tests/control_plane/worst_cases/handover.rs`, and `fetched_rivals.rs` beside it: a fetch before and during the handover, either cancel, restarts, and a second handover.
 
 **Cost.** If no reachable node has an inherited block, a node that lacks it and has not cancelled it is unready until 64 newer blocks have come. The next handover waits 10 s for such a block.
+
+**Since then.** A name is no copy: [a handover lost such blocks](g3-handover-leaves-blocks-behind.md). A witness now [inherits the block itself](../custody.md#the-estate).
