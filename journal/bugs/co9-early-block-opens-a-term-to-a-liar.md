@@ -6,7 +6,7 @@
 
 **Cause.** All heights up to the newest delivered block passed for past ones, which need no attestation.
 
-**Fix.** Only those up to the newest block that the chain has reached do.
+**Fix.** Only those up to the newest block that the chain has reached do. A node also takes no block of a far term now, so the script stops in its set-up.
 
 **Test.** `an_early_block_of_the_next_term_lets_no_liar_close_the_present_one` in `crates/rhizome-lab/tests/control_plane/worst_cases/coming_heights.rs`.
 

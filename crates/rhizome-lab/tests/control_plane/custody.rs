@@ -206,7 +206,9 @@ fn an_old_block_that_is_put_again_while_the_quorum_is_away_is_not_refused() {
 fn a_confirmed_block_that_is_put_again_is_confirmed_although_witnesses_have_cancelled_it() {
     let mut net = running(4, roster(members(4, 1), Schedule::Any));
     confirm_all(&mut net, [1]);
+    net.run(1000);
     let (now, block) = (net.now, name(&net, 0, 1));
     (2..4).for_each(|node| net.mesh(node).cancel(now, block));
+    net.run(3000);
     assert_eq!(put_again(&mut net, 0, 1), "Ok(())");
 }
