@@ -18,7 +18,7 @@ Only the last was built. The others were ruled out by reasoning.
 
 - **Several producers.** The next producer has no unconfirmed block of its own, and would push out the last one's. So it also guards the blocks that came while it was out of touch.
   It notices that within 5 s. A chain that makes a whole window in that time, across a change of producer, can still push some out.
-  So can a majority that goes on for a window: it has closed those heights, and the client gets 409.
+  So can a majority that goes on for a window: it has closed those heights, and the client gets 409. Their producer [keeps them beside its window](bugs/b7-other-producers-push-out-a-block.md).
 - **A block that can never be confirmed.** A rival's receipts show that. For a closed height, a cancel or a judge's refusal, silence looks like a partition, so the witness says that it *declines*.
 - **Any other cause** counts as a refusal by each node that answers for a later block for 60 s, while no overdue one is confirmed. A plain timeout would prune during a long cut.
   A producer with no later block of its own asks about another producer's.

@@ -143,6 +143,8 @@ pub struct Recovered {
     pub rivals: Vec<BlockName>,
     /// The last [`Event::Released`].
     pub released: Height,
+    /// The host releases each of this node's own blocks, so the node prunes none before that.
+    pub is_guarding: bool,
     /// The highest height that has been pruned, or 0.
     pub floor: Height,
     /// The host has given a position before, so the node prunes nothing until the host gives one again.
@@ -316,6 +318,14 @@ pub enum Event {
         name: BlockName,
         /// Most witnesses have stored the block, so its copy may give way to others.
         is_spread: bool,
+    },
+    /// Like [`SetAside`](Event::SetAside), for a block of this node's own that it no longer tries to get confirmed.
+    /// Only the host's own call to `abandon` causes this.
+    Abandon {
+        /// The block.
+        name: BlockName,
+        /// The bytes that all such blocks may take. The oldest give way.
+        room: usize,
     },
     /// The rates to start from at the next start.
     Rates(Rates),

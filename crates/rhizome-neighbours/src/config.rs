@@ -127,6 +127,14 @@ impl Config {
         self.retain_blocks + SPREADING_BLOCKS + if is_given { unentered } else { 0 }
     }
 
+    /// The room beside a producer's window for its blocks that were never confirmed. All that it can accept during one
+    /// partition fit.
+    pub fn most_bytes_abandoned(&self) -> usize {
+        // A block's file has its manifests too.
+        let file = self.roster.max_block_size() / 16 * 17 + 4096;
+        (self.retain_blocks + SPREADING_BLOCKS) * file
+    }
+
     /// How many nodes this node could ever take a block from.
     pub fn possible_sources(&self) -> usize {
         let pinned = self.pins.iter().map(|pin| self.roster.standing_of(&pin.key));

@@ -163,6 +163,16 @@ pub fn read(disk: &dyn Disk, name: &str, header: &Header) -> io::Result<(Bytes, 
     Ok((checked(header, disk.read_parts(name, &places)?.into())?, manifests))
 }
 
+/// A height's own block, delivered or only signed. A signed one has no manifests.
+pub fn read_either(disk: &dyn Disk, header: &Header) -> io::Result<(Bytes, Vec<Bytes>)> {
+    match read(disk, &file_name(header.height), header) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            Ok((read_signed(disk, header)?, Vec::new()))
+        }
+        result => result,
+    }
+}
+
 /// The places of the block's chunks, and its manifests.
 pub fn read_trailer(
     disk: &dyn Disk,

@@ -155,6 +155,7 @@ impl Ledger {
             neighbours: found.neighbours,
             rates: found.rates,
             released: Height(found.released),
+            is_guarding: true,
             was_given_position: found.was_given_position,
             entered: found.entered,
             bulletins: found.bulletins,

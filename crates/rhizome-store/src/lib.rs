@@ -6,7 +6,7 @@
 //! reserve                             space for rewriting the log on a full disk
 //! blocks/HEIGHT                       a block's bytes and manifests
 //! blocks/HEIGHT-HASH                  the same for a block that was asked for by hash, or inherited
-//! blocks/HEIGHT-HASH.*                an unconfirmed block that is kept beside the window
+//! blocks/HEIGHT-HASH.*                an unconfirmed block that is kept beside the window, or its mark
 //! evidence/PRODUCER-HEIGHT            two conflicting things that one producer signed
 //! neighbours                          whom to dial first
 //! rates                               how fast the node's line was
@@ -34,6 +34,7 @@
 #![expect(missing_docs, reason = "most items are public only for `rhizome-node`")]
 #![allow(rustdoc::private_intra_doc_links, reason = "the comments are for those who read the code")]
 
+mod abandoned;
 mod blocks;
 mod changes;
 mod disk;
@@ -138,6 +139,8 @@ pub struct Store {
     unsound: Mutex<BTreeMap<u64, Condition>>,
     rival_files: Mutex<BTreeSet<BlockName>>,
     sound_by_hash: Mutex<BTreeSet<BlockName>>,
+    /// The blocks that have marks, by height. No other lock is taken while this is held.
+    abandoned: Mutex<BTreeMap<u64, BlockName>>,
     segments: Mutex<Segments>,
     /// The heights whose files may need removing once the floor has passed them.
     leftovers: Mutex<BTreeSet<u64>>,
@@ -202,6 +205,7 @@ impl Store {
             unsound: Mutex::default(),
             rival_files: Mutex::default(),
             sound_by_hash: Mutex::default(),
+            abandoned: Mutex::default(),
             segments: Mutex::default(),
             leftovers: Mutex::default(),
             log_in_doubt: AtomicBool::new(false),
@@ -263,6 +267,7 @@ impl Store {
             inherited.filter(is_lost).map(Header::name).collect()
         };
         self.remove_spent_rivals();
+        *self.abandoned.lock() = abandoned::marked(&files);
         let lengths: BTreeMap<u64, u64> =
             files.into_iter().filter_map(|(name, len)| Some((name.parse().ok()?, len))).collect();
         self.ledger().retain_retired(|height| lengths.contains_key(&height));
@@ -313,7 +318,7 @@ impl Store {
 
     /// Forgets what was written ahead for a height.
     pub fn discard(&self, height: u64) {
-        self.drafts.with(height, |draft| self.abandon(height, draft));
+        self.drafts.with(height, |draft| self.drop_draft(height, draft));
     }
 
     /// Makes a block that this node has signed durable. Only then may it be sent.
@@ -386,7 +391,7 @@ impl Store {
                 is_pruned
             })?;
             if is_pruned {
-                self.abandon(height, draft);
+                self.drop_draft(height, draft);
             }
             self.remove_spent_rivals();
             Ok(())
@@ -494,7 +499,7 @@ impl Store {
         Ok(())
     }
 
-    /// Works on a height's draft, which is created if there is none and abandoned if the work fails.
+    /// Works on a height's draft, which is created if there is none and dropped if the work fails.
     fn edit(
         &self,
         height: u64,
@@ -511,11 +516,14 @@ impl Store {
             let opened = draft.take().map_or_else(create, Ok)?;
             work(draft.insert(opened))
         });
-        result.inspect_err(|_| self.abandon(height, draft))
+        result.inspect_err(|_| self.drop_draft(height, draft))
     }
 
-    fn abandon(&self, height: u64, draft: &mut Option<Draft>) {
+    fn drop_draft(&self, height: u64, draft: &mut Option<Draft>) {
         *draft = None;
+        if self.abandoned.lock().contains_key(&height) {
+            return;
+        }
         if self.file_is_needed(height) {
             self.leftovers.lock().insert(height);
         } else if let Err(error) = self.disk.remove(&blocks::file_name(height)) {
@@ -529,6 +537,7 @@ impl Store {
     fn file_is_needed(&self, height: u64) -> bool {
         let ledger = self.ledger();
         ledger.own(height).or(ledger.retired(height)).is_some()
+            || self.abandoned.lock().contains_key(&height)
             || self.log_in_doubt.load(Ordering::SeqCst)
     }
 }

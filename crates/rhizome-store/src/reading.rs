@@ -129,11 +129,8 @@ impl Store {
 
     /// The bytes of a [retired](super::Fact::Retired) block. No other node can repair its file.
     pub(super) fn read_retired(&self, header: &Header) -> Result<Bytes, ReadError> {
-        let read = blocks::read(&*self.disk, &blocks::file_name(header.height), header);
         // Formats 1 and 2 kept the bytes in order, as the file of a signed block does.
-        let read =
-            read.map(|(bytes, _)| bytes).or_else(|_| blocks::read_signed(&*self.disk, header));
-        read.map_err(|error| {
+        blocks::read_either(&*self.disk, header).map(|(bytes, _)| bytes).map_err(|error| {
             if self.ledger().retired(header.height).is_some() {
                 error.into()
             } else {
@@ -142,9 +139,10 @@ impl Store {
         })
     }
 
-    /// The bytes of a block that this node has signed and not delivered, if they can be read.
-    pub fn read_signed(&self, name: BlockName) -> Option<Bytes> {
-        let header = self.ledger().signed(name.height.0).cloned()?;
-        blocks::read_signed(&*self.disk, &header).ok().filter(|_| header.hash == name.hash)
+    /// The bytes of a block that this node has signed and not delivered.
+    pub fn read_signed(&self, name: BlockName) -> Result<Bytes, ReadError> {
+        let header = self.ledger().signed(name.height.0).cloned();
+        let header = header.filter(|header| header.hash == name.hash).ok_or(ReadError::NotHeld)?;
+        Ok(blocks::read_signed(&*self.disk, &header)?)
     }
 }

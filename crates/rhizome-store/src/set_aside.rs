@@ -37,15 +37,7 @@ impl Store {
         };
         let (header, bytes, manifests) =
             self.read_named(name).map_err(|_| io::Error::other("the block cannot be read"))?;
-        let mut file = vec![0; blake3::OUT_LEN];
-        file.put_u64_le(header.previous);
-        for part in [header.signed, bytes].iter().chain(&manifests) {
-            file.put_u32_le(part.len() as u32);
-            file.put_slice(part);
-        }
-        let (checksum, body) = file.split_at_mut(blake3::OUT_LEN);
-        checksum.copy_from_slice(checksum_of(name, body).as_bytes());
-
+        let file = encode(header, bytes, &manifests);
         let [ending, stale] = if is_spread { [SPREAD, UNCONFIRMED] } else { [UNCONFIRMED, SPREAD] };
         let _reserve = self.reserve.keep(&*self.disk)?;
         self.disk.replace(&(rivals::file_name(name) + ending), &file)?;
@@ -62,6 +54,9 @@ impl Store {
         &self,
         name: BlockName,
     ) -> Result<(Header, Bytes, Vec<Bytes>), ReadError> {
+        if self.is_abandoned(name) {
+            return self.read_abandoned(name);
+        }
         let read = |ending| self.disk.read(&(rivals::file_name(name) + ending), u32::MAX as usize);
         match read(UNCONFIRMED).or_else(|_| read(SPREAD)) {
             Ok(file) => parse(name, file.into()).ok_or(ReadError::Damaged),
@@ -75,7 +70,19 @@ fn checksum_of(name: BlockName, body: &[u8]) -> blake3::Hash {
     blake3::keyed_hash(&name.hash.0, body)
 }
 
-fn parse(name: BlockName, mut file: Bytes) -> Option<(Header, Bytes, Vec<Bytes>)> {
+pub(super) fn encode(header: Header, bytes: Bytes, manifests: &[Bytes]) -> Vec<u8> {
+    let (name, mut file) = (header.name(), vec![0; blake3::OUT_LEN]);
+    file.put_u64_le(header.previous);
+    for part in [header.signed, bytes].iter().chain(manifests) {
+        file.put_u32_le(part.len() as u32);
+        file.put_slice(part);
+    }
+    let (checksum, body) = file.split_at_mut(blake3::OUT_LEN);
+    checksum.copy_from_slice(checksum_of(name, body).as_bytes());
+    file
+}
+
+pub(super) fn parse(name: BlockName, mut file: Bytes) -> Option<(Header, Bytes, Vec<Bytes>)> {
     let mut checksum = [0; blake3::OUT_LEN];
     file.try_copy_to_slice(&mut checksum).ok().filter(|()| checksum_of(name, &file) == checksum)?;
     let previous = file.try_get_u64_le().ok()?;

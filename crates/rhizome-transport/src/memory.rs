@@ -227,6 +227,7 @@ impl Host for Memory {
             | FromMesh::Inherit { .. }
             | FromMesh::Released(_)
             | FromMesh::SetAside { .. }
+            | FromMesh::Abandon { .. }
             | FromMesh::Rates(_) => {}
         }
     }

@@ -263,6 +263,10 @@ impl Store {
                 self.set_aside.push(name);
                 return Some(Report::SetAside(name));
             }
+            Write::Abandon { name, .. } => {
+                self.set_aside.push(name);
+                return Some(Report::SetAside(name));
+            }
             Write::Entered(spans) => self.entered = spans,
             Write::Released(height) => self.released = height,
             Write::Rates(rates) => self.rates = rates,

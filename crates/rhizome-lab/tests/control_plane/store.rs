@@ -162,6 +162,11 @@ impl Process<'_> {
                 self.disk.set_aside.insert(name, block);
                 self.mesh.release(name.height);
             }
+            Event::Abandon { name, .. } => {
+                let block = self.disk.file(name).cloned();
+                self.disk.set_aside.extend(block.map(|block| (name, block)));
+                self.mesh.release(name.height);
+            }
             Event::Prune { height, last_block } => self.prune(height.0, last_block.0),
             Event::Message(message) => {
                 let witness = Witness(self.store, &self.disk.ledger);
@@ -266,8 +271,8 @@ impl Process<'_> {
         let is_own =
             self.disk.ledger.delivered(name.height.0).is_some_and(|own| own.hash == name.hash);
         if is_own || self.disk.ledger.inherited(name).is_some() {
-            if block.is_none() && self.now >= self.store.fails_reads_until {
-                self.mesh.handle_lost(name);
+            if self.now >= self.store.fails_reads_until {
+                self.mesh.set_lost(name, block.is_none());
             }
             match block {
                 Some(_) => self.store.unsound.remove(&name),

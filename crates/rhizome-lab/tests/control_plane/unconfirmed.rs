@@ -1,5 +1,6 @@
 //! A producer pushes no block out of the window that it has accepted and not confirmed.
 
+use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{Height, Roster, Schedule};
 
 use crate::net::{Net, bytes, members, roster};
@@ -177,7 +178,6 @@ fn a_block_whose_height_the_witnesses_have_given_to_a_rival_or_closed_holds_noth
 /// The witnesses never get one block's pieces, and have no reason to decline it.
 #[test]
 fn a_block_that_the_witnesses_pass_over_in_silence_holds_its_producer_back_for_a_minute() {
-    use rhizome_mesh::wire::Frame;
     let mut net = running(1, Schedule::Any);
     let passes = |frame: &Frame<'_>| !matches!(frame, Frame::Piece(head, _) if head.height.0 == 21);
     net.nodes[0].filter = Some(Box::new(passes));
@@ -230,7 +230,6 @@ fn it_holds_nothing_back_once_the_absent_witnesses_are_replaced() {
 /// No kind of refusal would be enough alone, and the producer has no later block of its own.
 #[test]
 fn a_block_that_one_witness_declines_and_two_pass_over_holds_its_producer_back_for_a_minute() {
-    use rhizome_mesh::wire::Frame;
     let mut net = Net::new(7, roster(members(7, 2), Schedule::Any));
     net.start_all();
     let (now, name) = (net.now, net.dud(0, 1, 0).name());
@@ -246,4 +245,87 @@ fn a_block_that_one_witness_declines_and_two_pass_over_holds_its_producer_back_f
     assert_eq!(net.publish(1, 2, bytes(2, 1000, 0)), Ok(()));
     assert!(!net.run_until(50_000, |net| net.unconfirmed(0) == 0));
     assert!(net.run_until(20_000, |net| net.unconfirmed(0) == 0));
+}
+
+#[test]
+fn a_failed_read_does_not_end_the_guard() {
+    let mut net = running(1, Schedule::Any);
+    cut_off(&mut net, &[0, 6]);
+    assert_eq!(offer(&mut net, 21..100), Some(21 + RETAIN));
+    net.nodes[6].filter = Some(Box::new(|frame| !matches!(frame, Frame::Piece(..))));
+    let (now, name) = (net.now, net.mesh(0).header(Height(21)).unwrap().name());
+    net.mesh(0).handle_loaded(now, name, None);
+    assert_eq!(offer(&mut net, 21 + RETAIN..100), Some(21 + RETAIN));
+    assert_eq!((net.get(0, 21), net.unconfirmed(0)), ("200", RETAIN as usize));
+}
+
+#[test]
+fn a_restart_with_a_shorter_window_prunes_no_unconfirmed_block() {
+    for confirmed in [0, 1] {
+        let mut net = Net::new(7, roster(members(7, 1), Schedule::Any));
+        net.start_all();
+        assert_eq!(offer(&mut net, 1..=confirmed), None);
+        cut_off(&mut net, &[0, 6]);
+        assert_eq!(offer(&mut net, confirmed + 1..=80), None);
+        net.wipe(6);
+        net.nodes[0].config.retain_blocks = RETAIN as usize;
+        net.start(0);
+        net.tell([0], 80);
+        net.run(20_000);
+        assert_eq!(net.get(0, confirmed + 1), "200");
+        net.start(6);
+        heal_and_go_on(&mut net, 81);
+        assert_eq!(net.nodes[0].disk.blocks.len(), RETAIN as usize);
+    }
+}
+
+/// One of two producers accepts a block whose pieces reach nobody, and the other makes four windows of blocks.
+fn assert_a_block_outlives_other_producers_blocks(is_cut_off: bool) {
+    let mut net = running(2, Schedule::Turns { length: 1 });
+    let producer = net.owner(21);
+    net.nodes[producer].side = is_cut_off.into();
+    let passes = |frame: &Frame<'_>| !matches!(frame, Frame::Piece(head, _) if head.height.0 == 21);
+    net.nodes[producer].filter = Some(Box::new(passes));
+    // Witnesses with long windows never decline the block.
+    for node in (2..7).filter(|_| !is_cut_off) {
+        net.nodes[node].config.retain_blocks = 128;
+        net.start(node);
+        net.run(5000);
+    }
+    assert_eq!(offer(&mut net, [21]), None);
+    let name = net.mesh(producer).header(Height(21)).expect("a signed block").name();
+    for height in (22..).step_by(2).take(4 * RETAIN as usize) {
+        assert_eq!(offer(&mut net, [height]), None);
+        assert!(net.nodes[producer].disk.blocks.len() <= RETAIN as usize + 34);
+    }
+    cut_off(&mut net, &[]);
+    net.run(20_000);
+    assert!(net.mesh(producer).is_closed(Height(21)));
+    net.nodes[producer].filter = None;
+    let (now, asker) = (net.now, 1 - producer);
+    net.mesh(asker).fetch(now, name);
+    net.run(6000);
+    assert_eq!(net.nodes[asker].fetched, [(name, Ok(()))]);
+}
+
+#[test]
+fn a_block_whose_height_the_majority_has_closed_is_still_served_by_hash() {
+    assert_a_block_outlives_other_producers_blocks(true);
+}
+
+#[test]
+fn so_is_one_that_other_producers_blocks_push_out_and_the_window_stays_bounded() {
+    assert_a_block_outlives_other_producers_blocks(false);
+}
+
+#[test]
+fn a_block_whose_file_is_lost_holds_nothing_back() {
+    let mut net = running(1, Schedule::Any);
+    cut_off(&mut net, &[0, 6]);
+    assert_eq!(offer(&mut net, 21..100), Some(21 + RETAIN));
+    let (now, name) = (net.now, net.mesh(0).header(Height(21)).unwrap().name());
+    net.nodes[6].filter = Some(Box::new(|frame| !matches!(frame, Frame::Piece(..))));
+    net.mesh(0).set_lost(name, true);
+    net.mesh(0).handle_loaded(now, name, None);
+    assert_eq!(offer(&mut net, 21 + RETAIN..100), Some(22 + RETAIN));
 }

@@ -258,10 +258,10 @@ impl<B: Backend> Mesh<B> {
         self.multicast.out.timers.advance(Timer::Upkeep, now);
     }
 
-    /// Says that a stored block's file is missing or wrong, and not just that a read has failed. Other members no
-    /// longer count on this node for the block, until it has fetched it again.
-    pub fn handle_lost(&mut self, name: BlockName) {
-        self.table.handle_lost(name);
+    /// Says, after a read of a block that the log has, whether its file is missing or wrong. A read that only fails shows
+    /// neither. Other members do not count on this node for a lost block, and it needs no [release](Self::release).
+    pub fn set_lost(&mut self, name: BlockName, is_lost: bool) {
+        self.table.set_lost(name, is_lost);
     }
 
     /// The disk's answer to [`Event::Load`]. A block that could not be read is fetched again.

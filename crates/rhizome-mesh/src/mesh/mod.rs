@@ -27,7 +27,6 @@ use rhizome_multicast::transfer::InFlight;
 use rhizome_multicast::uplink::{Outgoing, Transmit};
 use rhizome_trace::{Decision, Quantity, Stage};
 use rhizome_wire::header::SignedHeader;
-use rhizome_wire::names::Height;
 
 use crate::bulletins::Bulletins;
 use crate::canvass::Canvasses;
@@ -103,8 +102,8 @@ impl<B: Backend> Mesh<B> {
         };
         mesh.polls.defended.extend(&recovered.defended);
         mesh.apply_roster(now);
-        let held = recovered.held.iter().map(SignedHeader::height).chain([recovered.released]);
-        for height in held.filter(|height| (Height(1)..=recovered.released).contains(height)) {
+        let found = recovered.held.iter().chain(&recovered.lost).map(SignedHeader::height);
+        for height in found.filter(|&height| height <= recovered.released) {
             mesh.table.release(height);
         }
         for (header, bytes) in recovered.unfinished {

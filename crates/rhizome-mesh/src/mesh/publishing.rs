@@ -12,7 +12,7 @@ use rhizome_wire::header::{Header, SignedHeader};
 use rhizome_wire::names::{BlockName, Height};
 
 use super::Mesh;
-use crate::table::{Dispute, Role, State, retention};
+use crate::table::{Dispute, Role, retention};
 
 impl<B: Backend> Mesh<B> {
     /// Starts to publish a block. [`Event::Signed`] follows.
@@ -227,8 +227,15 @@ impl<B: Backend> Mesh<B> {
     pub fn release(&mut self, height: Height) {
         self.table.release(height);
         if self.header(height).is_some_and(|header| self.table.is_own(header)) {
-            let own = self.unreleased().filter(|(header, _)| self.table.is_own(header));
-            let lowest = own.last().map(|(header, _)| header.height().below());
+            // A lost block counts too, since the client may put it again.
+            let lowest = (self.table.within(Height::ZERO..=Height::MAX))
+                .find(|entry| {
+                    !entry.is_released
+                        && entry.role == Role::Wanted
+                        && entry.is_owned()
+                        && self.table.is_own(&entry.header)
+                })
+                .map(|entry| entry.height().below());
             self.multicast.out.events.extend(lowest.or(self.newest_signed()).map(Event::Released));
         }
     }
@@ -238,14 +245,26 @@ impl<B: Backend> Mesh<B> {
         self.multicast.out.events.push_back(Event::SetAside { name, is_spread });
     }
 
-    /// The blocks that this node can send and has not [released](Self::release), highest first, each
-    /// with the time at which it was listed. Cancelled and disowned blocks are left out.
+    /// Queues an [`Event::Abandon`], in order with the other work for the disk.
+    pub fn abandon(&mut self, name: BlockName) {
+        let room = self.multicast.config.most_bytes_abandoned();
+        self.multicast.out.events.push_back(Event::Abandon { name, room });
+    }
+
+    /// Changes [`Recovered::is_guarding`](crate::Recovered::is_guarding).
+    pub fn set_guarding(&mut self, is_on: bool) {
+        self.table.set_guarding(is_on);
+    }
+
+    /// The height up to which this node's blocks must be [released](Self::release) for the window to stay within its bound.
+    pub fn overflow(&self) -> Option<Height> {
+        retention::overflow(&self.table)
+    }
+
+    /// The blocks that this node may have and has not [released](Self::release), highest first, each
+    /// with the time at which it was listed. Cancelled, disowned and lost blocks are left out.
     pub fn unreleased(&self) -> impl Iterator<Item = (&SignedHeader, Time)> {
-        let entries = self.table.newest_first().filter(|entry| {
-            let is_own = self.table.is_own(&entry.header);
-            let is_here = entry.is_held() || (is_own && matches!(entry.state, State::Open(_)));
-            !entry.is_released && entry.role == Role::Wanted && entry.is_owned() && is_here
-        });
+        let entries = self.table.newest_first().filter(|entry| self.table.needs_guard(entry));
         entries.map(|entry| (&entry.header, entry.listed_at))
     }
 

@@ -24,13 +24,13 @@ impl Table {
             || self.inherited.get(name).is_some_and(|block| !block.is_lost)
     }
 
-    /// The host has found a block's file missing or wrong.
-    pub fn handle_lost(&mut self, name: BlockName) {
-        self.inherited.set_lost(name, true);
+    /// Records whether a read has found a block's file missing or wrong.
+    pub fn set_lost(&mut self, name: BlockName, is_lost: bool) {
+        self.inherited.set_lost(name, is_lost);
         if let Some(entry) =
             self.listed_mut(name.height).filter(|entry| entry.header.name() == name)
         {
-            entry.is_lost = entry.is_delivered;
+            entry.is_lost = is_lost;
         }
     }
 

@@ -267,6 +267,7 @@ impl Chain {
 
     /// Asks for the receipts of the unconfirmed blocks for which no client waits.
     fn review_unconfirmed<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>) {
+        mesh.set_guarding(!self.witnesses.is_off);
         if self.witnesses.is_off {
             return self.unconfirmed = Unconfirmed::default();
         }

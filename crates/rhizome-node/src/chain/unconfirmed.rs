@@ -4,15 +4,19 @@
 //! each block of its own, and each of another producer's that came while it was out of touch with most
 //! members. It asks for their receipts by itself, and signs nothing that would push one out.
 //!
-//! Invariant: a block is guarded until it is confirmed, is *set aside*, or cannot be confirmed:
-//! - It is cancelled, disowned or lost here, or other producers' blocks have pushed it out.
+//! Invariant: a producer's own block is guarded until it is confirmed or is *set aside*, unless it is cancelled,
+//! disowned or lost here, or rivals leave it no quorum. The host sets a block aside by keeping it beside the window,
+//! durably, and then releases it.
+//!
+//! A block is *abandoned*, and set aside at once, in these cases:
 //! - Too many nodes have a rival, decline it, or have answered for later blocks alone for [`PATIENCE`]. See
 //!   [`prospects`](super::prospects).
+//! - Other producers' blocks have filled the window and its slack.
 //!
 //! A block is in a *stalemate* if the nodes in reach could confirm new blocks, and only absent ones could confirm
-//! this one. Once it has held its producer back for long, the host sets a durable copy aside and releases it.
+//! this one. Once it has held its producer back for long, it is set aside too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rhizome_mesh::wire::Digest;
@@ -20,6 +24,7 @@ use rhizome_mesh::{Backend, BlockName, Height, Mesh, PublicKey, SignedHeader, Ti
 use tracing::warn;
 
 use super::prospects::{Prospects, Say};
+use super::wire::{CLOSED, DECLINED};
 use super::witnesses::Witnesses;
 
 /// How often the guarded blocks are listed anew, and their receipts asked for.
@@ -45,6 +50,10 @@ struct Guarded {
     judge_at: Time,
     /// From when the block may be set aside, while it is in a stalemate.
     set_aside_at: Option<Time>,
+    /// The witnesses that have another block at this height.
+    with_rivals: BTreeSet<PublicKey>,
+    /// Those leave this block no quorum.
+    is_beaten: bool,
 }
 
 /// A node's answers for later blocks, while an older one is stuck.
@@ -58,6 +67,8 @@ struct Presence {
 #[derive(Default)]
 pub(super) struct Unconfirmed {
     blocks: BTreeMap<Height, Guarded>,
+    /// The abandoned blocks that the host has yet to release, each with the time at which to ask it next.
+    abandoned: BTreeMap<BlockName, Time>,
     review_at: Time,
     in_touch_at: Option<Time>,
     /// The highest block that was confirmed since the start.
@@ -81,7 +92,8 @@ impl Unconfirmed {
     /// Whether signing a block at this height would push a guarded one out of the window.
     pub fn forbids<B: Backend>(&mut self, now: Time, mesh: &Mesh<B>, height: Height) -> bool {
         self.follow_mesh(now, mesh);
-        let oldest = self.blocks.keys().next().copied();
+        let abandoned = self.abandoned.keys().map(|name| name.height);
+        let oldest = abandoned.take(1).chain(self.blocks.keys().next().copied()).min();
         self.in_the_way = oldest.and_then(|_| mesh.pushed_out_by(now, height));
         oldest.is_some() && oldest <= self.in_the_way
     }
@@ -104,6 +116,14 @@ impl Unconfirmed {
         }
         for height in self.hopeless(now, (mesh, witnesses), may_have_used) {
             self.give_up(mesh, height, "too many nodes have a rival, decline it or pass it over");
+        }
+        let overflow = (!self.blocks.is_empty()).then(|| mesh.overflow()).flatten();
+        while let Some(&height) = self.blocks.keys().next().filter(|&&at| Some(at) <= overflow) {
+            self.give_up(mesh, height, "later blocks have filled the window");
+        }
+        for (&name, at) in self.abandoned.iter_mut().filter(|(_, at)| **at <= now) {
+            *at = now + SET_ASIDE_AGAIN_AFTER;
+            mesh.abandon(name);
         }
         for (_, block) in self.blocks.range_mut(..=self.in_the_way.unwrap_or(Height::ZERO)) {
             if let Some(at) = block.set_aside_at.as_mut().filter(|at| **at <= now) {
@@ -145,6 +165,11 @@ impl Unconfirmed {
             if !is_copy {
                 block.judge_at = now;
             }
+            let is_rival = !is_copy && ![CLOSED, DECLINED].contains(&name.hash.0);
+            if is_rival && witnesses.contains(&from) && witnesses.are_in(office) {
+                block.with_rivals.insert(from);
+                block.is_beaten = witnesses.are_blocked_by(&|key| block.with_rivals.contains(key));
+            }
         }
         let has_a_say = !witnesses.contains(&from) || witnesses.are_in(office);
         if has_a_say
@@ -158,11 +183,17 @@ impl Unconfirmed {
         }
     }
 
-    /// Stops guarding a block that can never be confirmed.
+    /// Stops asking for a block's receipts. One of this node's own is abandoned, unless rivals have beaten it.
     pub fn give_up<B: Backend>(&mut self, mesh: &mut Mesh<B>, height: Height, why: &str) {
-        mesh.release(height);
-        if self.blocks.remove(&height).is_some_and(|block| block.is_own) {
+        // A block that no review has listed yet comes here again once one has.
+        let Some(block) = self.blocks.remove(&height) else { return };
+        if block.is_own {
             warn!(height = height.0, "no longer waiting for copies of a block: {why}");
+        }
+        if block.is_own && !block.is_beaten {
+            self.abandoned.insert(block.name, Time::ZERO);
+        } else {
+            mesh.release(height);
         }
     }
 
@@ -218,11 +249,14 @@ impl Unconfirmed {
             self.in_touch_at = Some(now);
         }
         let (me, mut before) = (mesh.config().identity.key(), std::mem::take(&mut self.blocks));
+        let mut abandoned = std::mem::take(&mut self.abandoned);
         self.foreign = None;
         for (header, listed_at) in mesh.unreleased() {
             let (name, is_own) = (header.name(), header.fields().producer == me);
             let known = before.remove(&name.height).filter(|block| block.name == name);
-            if known.is_some() || is_own || cut_off_at.is_some_and(|at| at < listed_at) {
+            if let Some(at) = abandoned.remove(&name) {
+                self.abandoned.insert(name, at);
+            } else if known.is_some() || is_own || cut_off_at.is_some_and(|at| at < listed_at) {
                 let new = || Guarded {
                     name,
                     is_own,
@@ -230,18 +264,12 @@ impl Unconfirmed {
                     prospects: Prospects::default(),
                     judge_at: now + JUDGE_EVERY,
                     set_aside_at: None,
+                    with_rivals: BTreeSet::new(),
+                    is_beaten: false,
                 };
                 self.blocks.insert(name.height, known.unwrap_or_else(new));
             } else {
                 self.foreign = self.foreign.max(Some(name));
-            }
-        }
-        for (height, block) in before {
-            if block.is_own && mesh.is_closed(height) {
-                warn!(
-                    height = height.0,
-                    "other producers' blocks have pushed out an unconfirmed one"
-                );
             }
         }
     }

@@ -63,6 +63,11 @@ pub enum Write {
         name: BlockName,
         is_spread: bool,
     },
+    /// The same for a block that will not be confirmed. All such may take `room` bytes.
+    Abandon {
+        name: BlockName,
+        room: usize,
+    },
     /// After a restart, wait for the host's position before pruning.
     GivenPosition,
     /// Where the chain was, for after a restart.
@@ -156,6 +161,7 @@ impl Requests {
                 debug!(count = keys.len(), "the neighbours have changed");
                 (CatchUp, Write::Neighbours(keys))
             }
+            Event::Abandon { name, room } => (CatchUp, Write::Abandon { name, room }),
             Event::Released(height) => (CatchUp, Write::Released(height.0)),
             Event::SetAside { name, is_spread } => (CatchUp, Write::SetAside { name, is_spread }),
             Event::Rates(rates) => (CatchUp, Write::Rates(rates)),

@@ -1,5 +1,7 @@
 //! The store on a disk that fails.
 
+#[cfg(test)]
+mod abandoned;
 mod crashes;
 mod damage;
 #[cfg(test)]

@@ -85,6 +85,10 @@ pub fn run(Args { action: Action::Check { options, disown } }: Args) -> anyhow::
     let disk_mib =
         (config.for_transport().for_mesh().most_blocks_kept() * roster.max_block_size()) >> 20;
     writeln!(stdout(), "# Blocks of the largest size would take {disk_mib} MiB of disk.")?;
+    if is_producer {
+        let mib = config.for_transport().for_mesh().most_bytes_abandoned() >> 20;
+        writeln!(stdout(), "# Its own blocks that are never confirmed may take {mib} MiB more.")?;
+    }
     let effective = Settings {
         listen: Some(config.listen),
         offload: Some(config.offload),

@@ -5,14 +5,8 @@ use crate::roster_mixes::kind::Kind;
 use crate::roster_mixes::runs::{Plot, play, seeds};
 use crate::roster_mixes::{Breach, Seen};
 
-/// The kinds of breach that have an expected failure: below, in [`crate::repeated_puts`] or in
-/// [`crate::starved_followers`].
-const OPEN: [Breach; 4] = [
-    Breach::ForgottenRefused,
-    Breach::StarvedByPins,
-    Breach::AcceptedPruned,
-    Breach::AcceptedPushedOut,
-];
+/// The kinds of breach that have an expected failure, in [`crate::repeated_puts`] or in [`crate::starved_followers`].
+const OPEN: [Breach; 2] = [Breach::ForgottenRefused, Breach::StarvedByPins];
 
 /// The least that a hundred histories must have seen. Most are about half of what they do see.
 const LEAST: [(Seen, usize); 12] = [
@@ -50,13 +44,11 @@ fn assert_never(breach: Breach, kind: Kind, troubles: &[Trouble]) {
 }
 
 #[test]
-#[should_panic = "found AcceptedPruned"]
 fn a_producer_prunes_no_unconfirmed_block_for_its_own() {
     assert_never(Breach::AcceptedPruned, Kind::Crashes, &[Trouble::Reads, Trouble::Windows]);
 }
 
 #[test]
-#[should_panic = "found AcceptedPushedOut"]
 fn other_producers_push_no_unconfirmed_block_out() {
     assert_never(Breach::AcceptedPushedOut, Kind::Crashes, &[]);
 }

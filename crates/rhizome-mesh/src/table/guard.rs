@@ -1,0 +1,69 @@
+//! Which blocks may exist only here, so that the window must keep them.
+//!
+//! Invariant: at a host that guards, the floor passes none of this node's own blocks that
+//! [needs its guard](Table::needs_guard). The host keeps the window bounded by setting aside what
+//! [overflows](super::retention::overflow).
+
+use rhizome_multicast::event::Recovered;
+use rhizome_wire::names::Height;
+
+use super::{Entry, Role, Table};
+
+pub(super) struct Guard {
+    /// The host releases each of this node's blocks, once others have it or a copy is set aside.
+    pub is_on: bool,
+    /// How many blocks the start found, or the fewest that the table has had since.
+    pub found: usize,
+}
+
+impl Guard {
+    pub fn new(recovered: &Recovered) -> Guard {
+        Guard {
+            is_on: recovered.is_guarding,
+            found: recovered.held.len() + recovered.lost.len() + recovered.unfinished.len(),
+        }
+    }
+
+    pub fn prune(&mut self, entries_left: usize) {
+        self.found = self.found.min(entries_left);
+    }
+}
+
+impl Table {
+    pub fn set_guarding(&mut self, is_on: bool) {
+        self.guard.is_on = is_on;
+    }
+
+    pub fn release(&mut self, height: Height) {
+        if let Some(entry) = self.listed_mut(height) {
+            entry.is_released = true;
+        }
+    }
+
+    /// Records that the disk has the bytes that this node signed at a height, even if it then refuses their delivery.
+    pub(super) fn record_saved(&mut self, height: Height) {
+        if let Some(entry) = self.listed_mut(height) {
+            (entry.is_saved, entry.is_lost) = (true, false);
+        }
+    }
+
+    /// Whether a wanted block is here, or may be: a read that fails says nothing about the file.
+    pub fn may_have(&self, entry: &Entry) -> bool {
+        let is_in_hand = self.is_own(&entry.header) && entry.attempt().is_some();
+        let may_be_on_disk =
+            !entry.is_lost && (entry.is_delivered || entry.is_recovered || entry.is_saved);
+        entry.role == Role::Wanted && (entry.is_held() || is_in_hand || may_be_on_disk)
+    }
+
+    /// Whether this node may have the only copy of a block that others could take.
+    pub fn needs_guard(&self, entry: &Entry) -> bool {
+        !entry.is_released && entry.is_owned() && self.may_have(entry)
+    }
+
+    /// The lowest of this node's own blocks that needs its guard.
+    pub(super) fn oldest_guarded(&self) -> Option<Height> {
+        let mut entries = self.within(Height::ZERO..=Height::MAX);
+        let oldest = entries.find(|entry| self.is_own(&entry.header) && self.needs_guard(entry));
+        oldest.map(Entry::height)
+    }
+}
