@@ -183,7 +183,7 @@ impl Settings {
     /// Reads the key, the roster and the token, fills in the defaults and checks the whole.
     pub fn resolve(self) -> Result<Config, ConfigError> {
         let files = RosterFiles { file: self.roster.clone(), data_dir: self.data_dir.clone() };
-        let (identity, (roster, roster_source)) = (self.identity()?, files.read()?);
+        let (identity, (roster, roster_source)) = (self.identity()?, files.read_as_any_user()?);
         let usual_api = self.usual_api()?;
         let default = Config::with_pins(identity, Arc::new(roster), self.data_dir, self.pins)?;
         let listen = self.listen.unwrap_or(default.listen);
@@ -244,9 +244,9 @@ impl Config {
     /// With `may_disown` the roster passes although it disowns blocks there.
     pub fn check_stored_blocks(&self, may_disown: bool) -> Result<(), StartError> {
         let disk = Directory::unlocked(&self.data_dir);
-        let ledger = Store::peek(&disk, self.label())
-            .map_err(|error| StartError::DataDir(self.data_dir.clone(), error.into()))?;
-        let epoch = Store::peek_epoch(&disk, self.label());
+        let unusable = |error| StartError::DataDir(self.data_dir.clone(), error);
+        let ledger = Store::peek(&disk, self.label()).map_err(|error| unusable(error.into()))?;
+        let epoch = Store::peek_epoch(&disk, self.label()).map_err(unusable)?;
         self.check_against(&ledger, &disk, &epoch, Knowledge::Current)?;
         if !may_disown {
             check_none_disowned(ledger.newly_disowned(&self.roster, &disk).into_iter())?;
@@ -256,8 +256,13 @@ impl Config {
 
     /// What the roster says of the witnesses and has no effect. This reads the data directory, and writes nothing.
     pub fn witness_warnings(&self) -> Vec<String> {
-        let saved = Store::peek_epoch(&Directory::unlocked(&self.data_dir), self.label());
-        succession::warnings(&self.roster, Descent::saved(&saved))
+        match Store::peek_epoch(&Directory::unlocked(&self.data_dir), self.label()) {
+            Ok(saved) => succession::warnings(&self.roster, Descent::saved(&saved)),
+            Err(error) => {
+                let unknown = format!("the roster was not compared with the node's epoch: {error}");
+                [succession::warnings(&self.roster, None), vec![unknown]].concat()
+            }
+        }
     }
 
     fn label(&self) -> Label {
@@ -270,10 +275,11 @@ impl Config {
         disk: &dyn Disk,
         saved_epoch: &[u8],
         knowledge: Knowledge,
-    ) -> Result<(), ConfigError> {
-        let last = Outline::saved(disk);
+    ) -> Result<(), StartError> {
+        let last = Outline::saved(disk)
+            .map_err(|error| StartError::DataDir(self.data_dir.clone(), error.into()))?;
         let epoch = rhizome_mesh::saved_epoch(saved_epoch);
-        judge_roster(&self.roster, &Past { last, ledger, epoch, knowledge })
+        Ok(judge_roster(&self.roster, &Past { last, ledger, epoch, knowledge })?)
     }
 
     /// Says so if nothing in these settings keeps one producer from taking another's heights.

@@ -93,7 +93,7 @@ impl Node {
 
     /// Changes to another roster of the same network. Blocks go on flowing, and cut-offs stay with
     /// their keys. Other nodes need not change at the same moment. It refuses a roster that
-    /// [disowns](crate::ConfigError::Disowning) blocks which the node holds, or that [needs](ConfigError::GenesisNeeded)
+    /// [disowns](crate::ConfigError::Disowning) blocks which the node holds, or that [needs](crate::ConfigError::GenesisNeeded)
     /// a [`genesis`](Roster::with_genesis). The node does not keep the roster for its next start.
     pub async fn set_roster(&self, roster: Roster) -> Result<Reloaded, ReloadError> {
         self.set_peers(Some(roster), None, ReloadOptions::default()).await
@@ -148,7 +148,9 @@ impl Node {
         }
         match (given, roster.clone()) {
             (Given::Leave, _) | (_, None) => {}
-            (Given::Forget, _) => aside(move || forget_given_roster(&shared.store)).await?,
+            (Given::Forget, _) => {
+                aside(move || forget_given_roster(&shared.store)).await?.map_err(refusal)?
+            }
             (Given::Save(files), Some(roster)) => {
                 aside(move || save_given_roster(&shared, &files, &roster)).await??;
             }
@@ -193,10 +195,14 @@ fn save_given_roster(
     let given = GivenRoster { replaces: files.edition()?, text: roster.to_toml() };
     // A start compares its roster with the last one that the disk knows, and might refuse two steps at once.
     shared.notes.flush_roster(&shared.store).map_err(ReloadError::Disk)?;
-    given.save(shared.store.disk()).map_err(|error| match error {
+    given.save(shared.store.disk()).map_err(refusal)
+}
+
+fn refusal(error: SaveError) -> ReloadError {
+    match error {
         SaveError::NotSaved(error) => ReloadError::Disk(error),
         SaveError::InDoubt(error) => ReloadError::InDoubt(error),
-    })
+    }
 }
 
 /// Runs work on a thread of its own. Thousands of keys take a while to check, and the caller's executor has

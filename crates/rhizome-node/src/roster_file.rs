@@ -1,12 +1,12 @@
 //! Which roster a start or a reload takes: the file's, or one that a client has given since the file was last edited.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use rhizome_mesh::Roster;
 
 use crate::ConfigError;
-use crate::store::{Directory, Edition, GivenRoster, Store};
+use crate::store::{Directory, Edition, GivenRoster, SaveError, Store};
 
 /// Where a node's roster comes from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,9 +28,6 @@ pub(crate) struct RosterFiles {
 
 impl RosterFiles {
     pub fn read(&self) -> Result<(Roster, RosterSource), ConfigError> {
-        let parse = |path: &Path, bytes: &[u8]| {
-            Roster::from_bytes(bytes).map_err(|error| ConfigError::Roster(path.into(), error))
-        };
         let (bytes, given_path) = (self.bytes()?, self.data_dir.join(GivenRoster::FILE));
         match GivenRoster::read(&Directory::unlocked(&self.data_dir)) {
             Ok(Some(given)) if given.replaces.is_of(&bytes) => {
@@ -39,6 +36,21 @@ impl RosterFiles {
             Ok(Some(_)) => Ok((parse(&self.file, &bytes)?, RosterSource::EditedFile)),
             Ok(None) => Ok((parse(&self.file, &bytes)?, RosterSource::Operator)),
             Err(error) => Err(ConfigError::GivenRoster(given_path, error)),
+        }
+    }
+
+    /// Like [`read`](Self::read), but a user who may not enter the data directory gets the file's roster. Such a user
+    /// can start no node there, and only looks at the settings.
+    pub fn read_as_any_user(&self) -> Result<(Roster, RosterSource), ConfigError> {
+        let is_denied = |error: &io::Error| error.kind() == io::ErrorKind::PermissionDenied;
+        match self.read() {
+            Err(ConfigError::GivenRoster(_, error))
+                if is_denied(&error)
+                    && fs::read_dir(&self.data_dir).as_ref().is_err_and(is_denied) =>
+            {
+                Ok((parse(&self.file, &self.bytes()?)?, RosterSource::Operator))
+            }
+            result => result,
         }
     }
 
@@ -51,9 +63,13 @@ impl RosterFiles {
     }
 }
 
-pub(crate) fn forget_given_roster(store: &Store) {
+fn parse(path: &Path, bytes: &[u8]) -> Result<Roster, ConfigError> {
+    Roster::from_bytes(bytes).map_err(|error| ConfigError::Roster(path.into(), error))
+}
+
+/// The edited file may come into force only after this. Otherwise undoing the edit would bring the given roster back.
+pub(crate) fn forget_given_roster(store: &Store) -> Result<(), SaveError> {
+    GivenRoster::remove(store.disk())?;
     tracing::warn!("the roster file has been edited, so it replaces the roster that a client gave");
-    if let Err(error) = GivenRoster::remove(store.disk()) {
-        tracing::error!(%error, "cannot remove the file `roster` from the data directory");
-    }
+    Ok(())
 }

@@ -7,8 +7,8 @@
 //! checksum 32 | index of the log's last record 8 | length 4 | bytes
 //! ```
 //!
-//! A witness in office vouches for the blocks in its log. So an epoch counts only beside a log that
-//! reaches the index.
+//! A witness in office vouches for the blocks in its log. So an epoch counts only beside the log with which it
+//! was saved, and only if that reaches the index. The checksum's key depends on the log's id.
 //!
 //! A node that has lost its epoch must count as one with an empty disk, and not as one that comes from an earlier
 //! release. So a directory that has had an epoch is labelled [`Origin::Own`].
@@ -19,7 +19,9 @@ use bytes::Bytes;
 use rhizome_mesh::{MAX_EPOCH_LEN, Origin};
 use tracing::error;
 
-use super::{Disk, Label, Store};
+use super::log::{self, Log};
+use super::lookup::{Lookup, unreadable};
+use super::{Disk, Label, OpenError, Store};
 
 const EPOCH: &str = "epoch";
 /// The room for each copy: the longest record, and a page for what precedes its bytes.
@@ -36,7 +38,8 @@ impl Store {
         self.make_room(&mut self.log.lock())?;
         let (index, len) = (self.ledger().last_index(), bytes.len() as u32);
         let body = [&index.to_le_bytes()[..], &len.to_le_bytes(), bytes].concat();
-        let copy = [blake3::keyed_hash(&self.owner, &body).as_bytes(), &body[..]].concat();
+        let key = checksum_key(self.log.lock().label());
+        let copy = [blake3::keyed_hash(&key, &body).as_bytes(), &body[..]].concat();
         let padding = vec![0; COPY_LEN - copy.len()];
         self.disk.replace(EPOCH, &[&copy[..], &padding, &copy].concat())?;
         self.disk.sync_dir("")?;
@@ -57,16 +60,18 @@ impl Store {
     /// The last epoch that was saved, or no bytes if there is none to rely on.
     pub(super) fn recover_epoch(&self) -> io::Result<Bytes> {
         const AFRESH: &str = "this node is no witness until it has learnt the epoch from others";
-        let copies = read_copies(&*self.disk, &self.owner);
-        let is_missing = |error: &io::Error| error.kind() == io::ErrorKind::NotFound;
-        if copies[0].as_ref().is_err_and(is_missing) {
-            return Ok(Bytes::new());
-        }
+        let label = self.log.lock().label();
+        let found = match look_up(&*self.disk, label) {
+            Lookup::Found(found) => Ok(found),
+            Lookup::Damaged(error) => Err(error),
+            Lookup::Absent => return Ok(Bytes::new()),
+            Lookup::Unknown(error) => return Err(unreadable(EPOCH, &error)),
+        };
         // The last process may have ended before the new label. If the disk is full, the next start tries again.
         let labelled = self.label_as_own();
-        let (copy, damage) = match copies {
-            [Ok(copy), other] | [other, Ok(copy)] => (copy, other.err()),
-            [Err(error), _] => {
+        let (copy, damage) = match found {
+            Ok(found) => found,
+            Err(error) => {
                 error!(%error, "cannot use the file `epoch`; {AFRESH}");
                 return Ok(Bytes::new());
             }
@@ -87,18 +92,40 @@ impl Store {
     }
 
     /// The epoch that is saved on a disk, or no bytes. It writes nothing, and is safe beside a running node.
-    pub fn peek_epoch(disk: &dyn Disk, label: Label) -> Bytes {
-        let mut copies = read_copies(disk, &label.owner()).into_iter().flatten();
-        copies.next().map(|copy| copy.bytes).unwrap_or_default()
+    pub fn peek_epoch(disk: &dyn Disk, label: Label) -> Result<Bytes, OpenError> {
+        let Some(log_id) = log::id_of(&Log::labels(disk, label)?) else { return Ok(Bytes::new()) };
+        match look_up(disk, Label { log_id, ..label }) {
+            Lookup::Found((copy, _)) => Ok(copy.bytes),
+            Lookup::Absent | Lookup::Damaged(_) => Ok(Bytes::new()),
+            Lookup::Unknown(error) => Err(unreadable(EPOCH, &error).into()),
+        }
     }
 }
 
-fn read_copies(disk: &dyn Disk, owner: &[u8; 32]) -> [io::Result<Saved>; 2] {
-    [0, COPY_LEN].map(|start| {
-        let read = disk.read_parts(EPOCH, slice::from_ref(&(start..start + COPY_LEN)))?;
-        Saved::parse(&read, owner)
-            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "its checksum is wrong"))
-    })
+/// An id of zeros gives the key that format 8 used.
+fn checksum_key(label: Label) -> [u8; 32] {
+    let mut key = label.owner();
+    key.iter_mut().zip(label.log_id).for_each(|(byte, of_id)| *byte ^= of_id);
+    key
+}
+
+/// A sound copy, and what is wrong with the other.
+fn look_up(disk: &dyn Disk, label: Label) -> Lookup<(Saved, Option<io::Error>)> {
+    use Lookup::{Absent, Damaged, Found, Unknown};
+    let read = |start| {
+        let copy = disk.read_parts(EPOCH, slice::from_ref(&(start..start + COPY_LEN)))?;
+        Saved::parse(&copy, &checksum_key(label)).ok_or_else(|| {
+            io::Error::new(io::ErrorKind::InvalidData, "it is damaged, or its log has been lost")
+        })
+    };
+    match [0, COPY_LEN].map(read).map(Lookup::from) {
+        [Found(copy), Damaged(error) | Unknown(error)]
+        | [Damaged(error) | Unknown(error), Found(copy)] => Found((copy, Some(error))),
+        [Found(copy), _] | [_, Found(copy)] => Found((copy, None)),
+        [Absent, _] | [_, Absent] => Absent,
+        [Unknown(error), _] | [_, Unknown(error)] => Unknown(error),
+        [Damaged(error), Damaged(_)] => Damaged(error),
+    }
 }
 
 /// One of the file's copies.
@@ -108,13 +135,13 @@ struct Saved {
 }
 
 impl Saved {
-    fn parse(copy: &[u8], owner: &[u8; 32]) -> Option<Saved> {
+    fn parse(copy: &[u8], key: &[u8; 32]) -> Option<Saved> {
         let (checksum, body) = copy.split_first_chunk::<32>()?;
         let (index, rest) = body.split_first_chunk()?;
         let (len, rest) = rest.split_first_chunk()?;
         let bytes = rest.get(..u32::from_le_bytes(*len) as usize)?;
         let body = &body[..index.len() + len.len() + bytes.len()];
-        (blake3::keyed_hash(owner, body) == *checksum).then(|| Saved {
+        (blake3::keyed_hash(key, body) == *checksum).then(|| Saved {
             index: u64::from_le_bytes(*index),
             bytes: Bytes::copy_from_slice(bytes),
         })

@@ -8,9 +8,10 @@
 //! THE ROSTER
 //! ```
 
-use std::io::{self, ErrorKind};
+use std::io;
 
 use super::Disk;
+use super::lookup::Lookup;
 
 const MAX_BYTES: usize = 64 << 20;
 
@@ -55,15 +56,10 @@ impl GivenRoster {
 
     /// A damaged file is an error, because the roster file in its place may be far out of date.
     pub fn read(disk: &dyn Disk) -> io::Result<Option<Self>> {
-        let damaged = || io::Error::new(ErrorKind::InvalidData, "it is damaged");
-        match disk.read(Self::FILE, MAX_BYTES) {
-            Ok(bytes) => Self::parse(&bytes).map(Some).ok_or_else(damaged),
-            Err(error) => match error.kind() {
-                ErrorKind::NotFound | ErrorKind::NotADirectory => Ok(None),
-                // This user can start no node on the directory, and only looks at the settings.
-                ErrorKind::PermissionDenied if disk.list("").is_err() => Ok(None),
-                _ => Err(error),
-            },
+        match Lookup::from(disk.read(Self::FILE, MAX_BYTES)).parse(|file| Self::parse(&file)) {
+            Lookup::Found(roster) => Ok(Some(roster)),
+            Lookup::Absent => Ok(None),
+            Lookup::Damaged(error) | Lookup::Unknown(error) => Err(error),
         }
     }
 
@@ -91,9 +87,15 @@ impl GivenRoster {
     }
 
     /// Removes a roster that an edit of the file has outranked. Otherwise undoing that edit would bring it back.
-    pub fn remove(disk: &dyn Disk) -> io::Result<()> {
-        disk.remove(Self::FILE)?;
-        disk.sync_dir("")
+    pub fn remove(disk: &dyn Disk) -> Result<(), SaveError> {
+        let named = |error: io::Error| {
+            io::Error::new(
+                error.kind(),
+                format!("cannot remove the file `{}`: {error}", Self::FILE),
+            )
+        };
+        disk.remove(Self::FILE).map_err(named).map_err(SaveError::NotSaved)?;
+        disk.sync_dir("").map_err(named).map_err(SaveError::InDoubt)
     }
 }
 

@@ -45,6 +45,7 @@ mod given_roster;
 mod group_commit;
 mod ledger;
 mod log;
+mod lookup;
 mod migration;
 mod newest;
 mod outline;
@@ -147,8 +148,6 @@ pub struct Store {
     /// An append failed, so the log file may hold a record that the ledger does not. Until the log
     /// is rewritten no block file is removed, because a restart would bring that record to life.
     log_in_doubt: AtomicBool,
-    /// The last attempt to write `given-position` failed.
-    owes_given_position: AtomicBool,
     /// What is wrong with each of the [`side_files`].
     file_errors: Mutex<BTreeMap<&'static str, String>>,
     gaps: AtomicU64,
@@ -167,13 +166,14 @@ impl Store {
         let labels = Log::labels(&disk, label)?;
         let (opening, noted) =
             (Opening::of_labels(&labels, label), migration::noted_origin(&labels));
-        let mut label = Label { origin: noted.unwrap_or(label.origin), ..label };
+        let log_id = log::id_of(&labels).unwrap_or(std::array::from_fn(|at| salt[at]));
+        let mut label = Label { origin: noted.unwrap_or(label.origin), log_id, ..label };
         let Opened { mut log, records, doubt } =
             Log::open(&disk, label, history.div_ceil(2) as usize)?;
         let (mut ledger, changed) = Ledger::replay(records, history, salt);
         if noted.is_none() {
             // A full disk may delay the new label until the first record.
-            label.origin = migration::infer_origin(&disk, opening, &ledger);
+            label.origin = migration::infer_origin(&disk, opening, &ledger)?;
             log.relabel(label);
         }
         let reserve = Reserve::open(&disk, &log, &ledger)?;
@@ -209,7 +209,6 @@ impl Store {
             segments: Mutex::default(),
             leftovers: Mutex::default(),
             log_in_doubt: AtomicBool::new(false),
-            owes_given_position: AtomicBool::new(false),
             file_errors: Mutex::default(),
             gaps: AtomicU64::new(0),
             appended: watch::Sender::new(()),
@@ -217,7 +216,7 @@ impl Store {
         let epoch = store.recover_epoch()?;
         let origin = store.log.lock().label().origin;
         let found =
-            Found { epoch, origin, segments: store.recover_segments(), ..store.take_stock()? };
+            Found { epoch, origin, segments: store.recover_segments()?, ..store.take_stock()? };
         if let Err(error) = store.reserve.keep(&*store.disk) {
             warn!(%error, "cannot reserve space for the log; no block is stored until there is some");
         }
@@ -235,12 +234,13 @@ impl Store {
 
     fn take_stock(&self) -> io::Result<Found> {
         let (neighbours, rates) = (self.remembered_neighbours(), self.remembered_rates());
-        let (was_given_position, entered) = (self.was_given_position(), self.remembered_entered());
-        let (bulletins, skips) = (self.remembered_bulletins(), self.remembered_skips());
+        let (was_given_position, entered) =
+            (self.was_given_position()?, self.remembered_entered()?);
+        let (bulletins, skips) = (self.remembered_bulletins()?, self.remembered_skips()?);
         let mut found = Found {
             neighbours,
             rates,
-            released: self.remembered_released(),
+            released: self.remembered_released()?,
             was_given_position,
             entered,
             bulletins,
@@ -283,13 +283,19 @@ impl Store {
         let lost = found.lost.iter().map(|header| (header.height, Condition::Damaged));
         self.unsound.lock().extend(unread.chain(lost));
         for header in signed {
-            match blocks::read_signed(&*self.disk, &header) {
-                Ok(bytes) => found.unfinished.push((header, bytes)),
-                Err(error) => {
-                    error!(header.height, %error, "a signed block is lost; publish the same bytes again");
-                    self.unsound.lock().insert(header.height, Condition::Damaged);
+            match self.read_signed(header.name()) {
+                Ok(bytes) => {
+                    found.unfinished.push((header, bytes));
+                    continue;
+                }
+                Err(ReadError::Failed(error)) => {
+                    warn!(header.height, error, "cannot read a signed block yet")
+                }
+                Err(_) => {
+                    error!(header.height, "a signed block is lost; publish the same bytes again")
                 }
             }
+            self.unsound.lock().insert(header.height, Condition::Damaged);
         }
         lengths.into_keys().for_each(|height| self.discard(height));
         Ok(found)
@@ -441,9 +447,6 @@ impl Store {
             mirror.sync().inspect_err(|_| self.log.lock().distrust())?;
         }
         self.make_room(&mut self.log.lock())?;
-        if self.owes_given_position.load(Ordering::SeqCst) {
-            self.remember_given_position()?;
-        }
         // The next block would have to do this, and reports it if it fails.
         let _ = self.reserve.keep(&*self.disk);
         Ok(())

@@ -22,7 +22,7 @@ use tracing::warn;
 use super::OpenError;
 use super::disk::{Disk, Writable};
 pub use super::disk::{LOG, MIRROR, STOPPED};
-use super::record::{Label, Record, SLOT};
+use super::record::{Label, LogId, Record, SLOT};
 
 /// Far more than a log grows to, with a cut-off for every member of the largest roster.
 const MAX_LOG_BYTES: usize = 64 << 20;
@@ -222,6 +222,12 @@ impl Log {
         files.mirror.sync()?;
         disk.replace(STOPPED, &(files.end as u64).to_le_bytes())
     }
+}
+
+/// The id of the log with these labels, unless they are none or are of two logs.
+pub fn id_of(labels: &[Label]) -> Option<LogId> {
+    let id = labels.first()?.log_id;
+    labels.iter().all(|label| label.log_id == id).then_some(id)
 }
 
 /// Every record that either file has, in order, and whether the files are free of damage.

@@ -6,14 +6,15 @@
 //! Invariant: a migration is one rewrite of the log, which replaces each file atomically, and doing
 //! it twice changes nothing. So after a crash it is simply done again.
 
-use std::fmt;
+use std::{fmt, io};
 
 use rhizome_mesh::{Origin, SignedHeader};
 
 use super::disk::Disk;
 use super::ledger::Ledger;
 use super::log::Log;
-use super::record::{Fact, Header, Label};
+use super::lookup::{Lookup, unreadable};
+use super::record::{Fact, Label};
 use super::{OpenError, blocks};
 
 /// The blocks of this format and later ones can still be sent to other nodes.
@@ -80,23 +81,32 @@ pub(super) fn noted_origin(labels: &[Label]) -> Option<Origin> {
 }
 
 /// The origin of a directory whose labels state none.
-pub(super) fn infer_origin(disk: &dyn Disk, opening: Opening, ledger: &Ledger) -> Origin {
-    let mut delivered = ledger.heights().filter_map(|height| ledger.delivered(height));
-    match opening {
+pub(super) fn infer_origin(
+    disk: &dyn Disk,
+    opening: Opening,
+    ledger: &Ledger,
+) -> io::Result<Origin> {
+    Ok(match opening {
         Opening::Create if ledger.last_index() == 0 => Origin::Own,
-        Opening::Migrate { from: JURIES } if !delivered.any(|block| is_of_0_2(disk, block)) => {
-            Origin::Juries
-        }
+        Opening::Migrate { from: JURIES } if !has_block_of_0_2(disk, ledger)? => Origin::Juries,
         // That includes a log that has lost both labels, and so may be of any release.
         _ => Origin::Copies,
-    }
+    })
 }
 
-/// Whether 0.2.0 stored the block: its trailer has manifests, and no generators.
-fn is_of_0_2(disk: &dyn Disk, header: &Header) -> bool {
-    let Ok(signed) = SignedHeader::parse(&header.signed) else { return false };
-    let trailer = blocks::read_trailer(disk, &blocks::file_name(header.height), header);
-    trailer.is_ok_and(|(_, parts)| parts.len() == signed.fields().geometry.sources())
+/// Whether 0.2.0 stored one of the blocks: its trailer has manifests, and no generators.
+fn has_block_of_0_2(disk: &dyn Disk, ledger: &Ledger) -> io::Result<bool> {
+    for header in ledger.heights().filter_map(|height| ledger.delivered(height)) {
+        let Ok(signed) = SignedHeader::parse(&header.signed) else { continue };
+        let (name, sources) =
+            (blocks::file_name(header.height), signed.fields().geometry.sources());
+        match Lookup::from(blocks::read_trailer(disk, &name, header)) {
+            Lookup::Found((_, parts)) if parts.len() == sources => return Ok(true),
+            Lookup::Found(_) | Lookup::Absent | Lookup::Damaged(_) => {}
+            Lookup::Unknown(error) => return Err(unreadable(&name, &error)),
+        }
+    }
+    Ok(false)
 }
 
 /// The blocks of formats before [`BLOCKS_SENT_FROM`] have headers that no node takes any more. This retires them,

@@ -5,7 +5,9 @@ use std::io;
 
 use rhizome_mesh::{PublicKey, Roster};
 use serde::{Deserialize, Serialize};
+use tracing::error;
 
+use super::lookup::{Lookup, unreadable};
 use super::{Disk, Store};
 
 const MEMBERS: &str = "members";
@@ -51,8 +53,17 @@ impl Outline {
     }
 
     /// A directory of an earlier release has none.
-    pub fn saved(disk: &dyn Disk) -> Option<Outline> {
-        toml::from_slice(&disk.read(MEMBERS, MAX_BYTES).ok()?).ok()
+    pub fn saved(disk: &dyn Disk) -> io::Result<Option<Outline>> {
+        let file = Lookup::from(disk.read(MEMBERS, MAX_BYTES));
+        match file.parse(|file| toml::from_slice(&file).ok()) {
+            Lookup::Found(outline) => Ok(Some(outline)),
+            Lookup::Absent => Ok(None),
+            Lookup::Damaged(error) => {
+                error!(%error, "cannot compare the roster with the file `{MEMBERS}`");
+                Ok(None)
+            }
+            Lookup::Unknown(error) => Err(unreadable(MEMBERS, &error)),
+        }
     }
 }
 

@@ -240,6 +240,8 @@ fn unseal<'a>(slot: &'a [u8], key: &[u8; 32]) -> Option<&'a [u8]> {
     (checksum == &blake3::keyed_hash(key, body).as_bytes()[..CHECKSUM]).then_some(body)
 }
 
+pub type LogId = [u8; 16];
+
 /// Whose data a directory holds. It is the first slot of the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label {
@@ -249,6 +251,8 @@ pub struct Label {
     pub key: PublicKey,
     /// It means something only from format 7 on.
     pub origin: Origin,
+    /// Random, and new with each log. It is zeros in a log that began in format 8 or earlier.
+    pub log_id: LogId,
 }
 
 impl Label {
@@ -259,7 +263,7 @@ impl Label {
     pub const FORMAT: u32 = 9;
 
     pub fn new(network: [u8; 32], key: PublicKey) -> Self {
-        Self { format: Self::FORMAT, network, key, origin: Origin::Own }
+        Self { format: Self::FORMAT, network, key, origin: Origin::Own, log_id: [0; _] }
     }
 
     /// The key for the checksums of this owner's records.
@@ -274,7 +278,9 @@ impl Label {
             Origin::Copies => 2,
         };
         let format = self.format.to_le_bytes();
-        let slot = [&[0; CHECKSUM][..], &format, &self.network, &self.key.0, &[origin]].concat();
+        let slot =
+            [&[0; CHECKSUM][..], &format, &self.network, &self.key.0, &[origin], &self.log_id]
+                .concat();
         seal(slot, Self::CHECKSUM_KEY)
     }
 
@@ -289,6 +295,7 @@ impl Label {
                 1 => Origin::Juries,
                 _ => Origin::Copies,
             },
+            log_id: *body.first_chunk()?,
         })
     }
 }

@@ -17,6 +17,7 @@ use std::{io, slice};
 
 use bytes::{Buf, BufMut, Bytes};
 
+use super::lookup::{Lookup, unreadable};
 use super::record::{SLOT, Segment};
 use super::{Ledger, Store, Writable};
 
@@ -85,24 +86,28 @@ impl Store {
         self.disk.open(SEGMENTS)
     }
 
-    /// The segments that still count, by height.
-    pub(super) fn recover_segments(&self) -> Vec<Segment> {
-        let read =
-            |start| self.disk.read_parts(SEGMENTS, slice::from_ref(&(start..start + COPY_LEN)));
-        let copies = [0, COPY_LEN].map(read);
+    /// The segments that still count, by height. It is an error if a part that cannot be read may hold one.
+    pub(super) fn recover_segments(&self) -> io::Result<Vec<Segment>> {
+        let (mut copies, mut failure) = (Vec::<Vec<u8>>::new(), None);
+        for copy in [0..COPY_LEN, COPY_LEN..2 * COPY_LEN] {
+            match self.disk.read_parts(SEGMENTS, slice::from_ref(&copy)).into() {
+                Lookup::Found(bytes) => copies.push(bytes),
+                Lookup::Absent => return Ok(Vec::new()),
+                Lookup::Damaged(error) | Lookup::Unknown(error) => failure = Some(error),
+            }
+        }
         let is_sound = |slot: usize| {
-            let mut both = copies.iter().flatten().filter_map(|copy| copy.chunks(SLOT).nth(slot));
+            let mut both = copies.iter().filter_map(|copy| copy.chunks(SLOT).nth(slot));
             both.any(|bytes| bytes == [0; SLOT] || Segment::parse(bytes, &self.owner).is_some())
         };
-        match &copies {
-            [Err(error), _] if error.kind() == io::ErrorKind::NotFound => {}
-            [Err(error), Err(_)] => self.report_lacking(SEGMENTS, error),
-            _ if !(0..SLOTS).all(is_sound) => self.report_lacking(SEGMENTS, &"it is damaged"),
-            _ => {}
+        match failure {
+            _ if (0..SLOTS).all(is_sound) => {}
+            Some(error) => return Err(unreadable(SEGMENTS, &error)),
+            // A loss of power can tear both copies of a segment that has not left.
+            None => self.report_lacking(SEGMENTS, &"it is damaged"),
         }
         let longest = &mut self.segments.lock().longest;
-        for (slot, bytes) in copies.iter().flatten().flat_map(|copy| copy.chunks(SLOT).enumerate())
-        {
+        for (slot, bytes) in copies.iter().flat_map(|copy| copy.chunks(SLOT).enumerate()) {
             if let Some(segment) = Segment::parse(bytes, &self.owner)
                 && self.ledger().is_unsigned(segment.height)
                 && longest.get(&segment.height).is_none_or(|(_, known)| known.len < segment.len)
@@ -110,7 +115,7 @@ impl Store {
                 longest.insert(segment.height, (slot, segment));
             }
         }
-        longest.values().map(|(_, segment)| segment.clone()).collect()
+        Ok(longest.values().map(|(_, segment)| segment.clone()).collect())
     }
 }
 

@@ -13,6 +13,7 @@ use std::io;
 use bytes::{Buf, BufMut, Bytes};
 use rhizome_mesh::BlockName;
 
+use super::lookup::Lookup;
 use super::{BLOCKS, Header, ReadError, Store, rivals};
 
 const PLACES: usize = 16;
@@ -57,12 +58,15 @@ impl Store {
         if self.is_abandoned(name) {
             return self.read_abandoned(name);
         }
-        let read = |ending| self.disk.read(&(rivals::file_name(name) + ending), u32::MAX as usize);
-        match read(UNCONFIRMED).or_else(|_| read(SPREAD)) {
-            Ok(file) => parse(name, file.into()).ok_or(ReadError::Damaged),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(ReadError::NotHeld),
-            Err(error) => Err(error.into()),
+        for ending in [UNCONFIRMED, SPREAD] {
+            let file = self.disk.read(&(rivals::file_name(name) + ending), u32::MAX as usize);
+            match Lookup::from(file).parse(|file| parse(name, file.into())) {
+                Lookup::Found(block) => return Ok(block),
+                Lookup::Absent => {}
+                Lookup::Damaged(error) | Lookup::Unknown(error) => return Err(error.into()),
+            }
         }
+        Err(ReadError::NotHeld)
     }
 }
 

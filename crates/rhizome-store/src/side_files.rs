@@ -1,16 +1,17 @@
 //! What the store keeps beside the log and the blocks.
 //!
 //! A node runs on without any of these files, and gives no wrong answer for that. One that is damaged or cannot be
-//! written is logged, and is among [`Store::file_errors`] until it has been written again.
+//! written is logged, and is among [`Store::file_errors`] until it has been written again. One that cannot be read may be intact,
+//! and the node would write over it. So that fails the start, unless the file is only a hint.
 
 use std::fmt::Display;
 use std::io;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use rhizome_mesh::{BlockHash, Height, PublicKey, Rates, SignedHeader, Span};
 use tracing::error;
 
+use super::lookup::{Lookup, unreadable};
 use super::{EVIDENCE, NEW, Store};
 
 const NEIGHBOURS: &str = "neighbours";
@@ -86,7 +87,7 @@ impl Store {
 
     /// Damage needs no checksum here: it gives keys that are in no roster.
     pub(super) fn remembered_neighbours(&self) -> Vec<PublicKey> {
-        let bytes = self.read_side_file(NEIGHBOURS, MAX_REMEMBERED_NEIGHBOURS * 32, Some);
+        let bytes = self.read_hint(NEIGHBOURS, MAX_REMEMBERED_NEIGHBOURS * 32);
         bytes.as_chunks().0.iter().copied().filter(|key| *key != [0; 32]).map(PublicKey).collect()
     }
 
@@ -103,26 +104,25 @@ impl Store {
         self.overwrite(CONFIRMED, [height, !height].map(u64::to_le_bytes).as_flattened())
     }
 
-    pub(super) fn remembered_released(&self) -> u64 {
-        match *self.read_side_file(CONFIRMED, 16, Some).as_chunks().0 {
+    pub(super) fn remembered_released(&self) -> io::Result<u64> {
+        Ok(match *self.read_side_file(CONFIRMED, 16, Some)?.as_chunks().0 {
             [height, check] if height == check.map(|byte| !byte) => u64::from_le_bytes(height),
             _ => 0,
-        }
+        })
     }
 
-    /// Notes that the host gives positions. The file's presence is the note. After a failure,
-    /// [`tidy`](Self::tidy) tries again.
+    /// Notes that the host gives positions. The file's presence is the note.
     pub fn remember_given_position(&self) -> io::Result<()> {
         let created = self.disk.open(GIVEN_POSITION).and_then(|file| file.sync());
-        let result = created.and_then(|()| self.disk.sync_dir(""));
-        self.owes_given_position.store(result.is_err(), Ordering::SeqCst);
-        self.record_write(GIVEN_POSITION, result)
+        self.record_write(GIVEN_POSITION, created.and_then(|()| self.disk.sync_dir("")))
     }
 
-    /// In doubt the answer is yes, which only delays pruning.
-    pub(super) fn was_given_position(&self) -> bool {
-        let read = self.disk.read(GIVEN_POSITION, 0);
-        !read.is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+    pub(super) fn was_given_position(&self) -> io::Result<bool> {
+        match Lookup::from(self.disk.read(GIVEN_POSITION, 0)) {
+            Lookup::Found(_) | Lookup::Damaged(_) => Ok(true),
+            Lookup::Absent => Ok(false),
+            Lookup::Unknown(error) => Err(unreadable(GIVEN_POSITION, &error)),
+        }
     }
 
     /// Notes which blocks are entered: a hash of the rest, the number of spans, and each span's ends.
@@ -183,47 +183,56 @@ impl Store {
         self.report(name, format!("the node has started without the file `{name}`: {why}"));
     }
 
-    /// Gives the default for a file that is missing, cannot be read, or does not `parse`.
+    /// Gives the default for a file that is missing or does not `parse`.
     fn read_side_file<T: Default>(
         &self,
         name: &'static str,
         most: usize,
         parse: impl FnOnce(Vec<u8>) -> Option<T>,
-    ) -> T {
-        let why = match self.disk.read(name, most).map(parse) {
-            Ok(Some(value)) => return value,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return T::default(),
-            Ok(None) => "it is damaged".into(),
-            Err(error) => error.to_string(),
-        };
-        self.report_lacking(name, &why);
-        T::default()
+    ) -> io::Result<T> {
+        match Lookup::from(self.disk.read(name, most)).parse(parse) {
+            Lookup::Found(value) => return Ok(value),
+            Lookup::Absent => {}
+            Lookup::Damaged(error) => self.report_lacking(name, &error),
+            Lookup::Unknown(error) => return Err(unreadable(name, &error)),
+        }
+        Ok(T::default())
     }
 
-    pub(super) fn remembered_bulletins(&self) -> Bytes {
+    /// The bytes of a file that only saves time, or none.
+    fn read_hint(&self, name: &'static str, most: usize) -> Vec<u8> {
+        match self.disk.read(name, most).into() {
+            Lookup::Found(bytes) => return bytes,
+            Lookup::Absent => {}
+            Lookup::Damaged(error) | Lookup::Unknown(error) => self.report_lacking(name, &error),
+        }
+        Vec::new()
+    }
+
+    pub(super) fn remembered_bulletins(&self) -> io::Result<Bytes> {
         self.read_side_file(BULLETINS, 4 + MAX_COUNTED_BYTES, |file| parse_counted(&file))
     }
 
-    pub(super) fn remembered_skips(&self) -> Bytes {
+    pub(super) fn remembered_skips(&self) -> io::Result<Bytes> {
         let skips = self.read_side_file(SKIPS, 32 + 4 + MAX_COUNTED_BYTES, |file| {
             let (hash, rest) = file.split_first_chunk()?;
             parse_counted(rest).filter(|bytes| BlockHash::of(bytes).0 == *hash)
-        });
+        })?;
         if self.file_errors.lock().contains_key(SKIPS) {
-            // The mesh now promises what the file may waive, so no later start may read the file.
+            // The mesh now promises what the damaged file may waive, so no later start may read the file.
             let _ = self.disk.remove(SKIPS).and_then(|()| self.disk.sync_dir(""));
         }
-        skips
+        Ok(skips)
     }
 
-    pub(super) fn remembered_entered(&self) -> Vec<Span> {
+    pub(super) fn remembered_entered(&self) -> io::Result<Vec<Span>> {
         self.read_side_file(ENTERED, 40 + MAX_REMEMBERED_SPANS * 16, |file| parse_entered(&file))
     }
 
     /// A power loss may tear this file, so damage is no error.
     pub(super) fn remembered_rates(&self) -> Rates {
         let rate = |bytes| Some(u32::from_le_bytes(bytes)).filter(|&mbit| mbit > 0);
-        match *self.read_side_file(RATES, 16, Some).as_chunks().0 {
+        match *self.read_hint(RATES, 16).as_chunks().0 {
             [up, down, ref again @ ..] if *again == [up, down] => {
                 Rates { uplink_mbit: rate(up), downlink_mbit: rate(down) }
             }

@@ -157,12 +157,12 @@ fn is_damaged(path: &Path, kind: Kind) -> bool {
 }
 
 #[cfg(target_os = "linux")]
-fn is_corruption(error: &io::Error) -> bool {
+pub fn is_corruption(error: &io::Error) -> bool {
     use rustix::io::Errno;
     matches!(Errno::from_io_error(error), Some(Errno::UCLEAN | Errno::BADMSG))
 }
 
 #[cfg(not(target_os = "linux"))]
-fn is_corruption(_: &io::Error) -> bool {
+pub fn is_corruption(_: &io::Error) -> bool {
     false
 }

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use super::blocks::parse_height;
+use super::blocks::{SYNC_PATIENCE, parse_height};
 use super::connections::Connection;
 use super::error::Refusal;
 use super::upload::{UPLOAD_PATIENCE, too_slow};
@@ -40,7 +40,11 @@ struct OneHeight {
 
 /// `PUT /v1/position`
 pub async fn set_position(State(context): Ctx, body: Body) -> Result<StatusCode, Refusal> {
-    context.node.set_position(parse::<OneHeight>(body)?.height).await?;
+    let noted = context.node.set_position(parse::<OneHeight>(body)?.height);
+    timeout(SYNC_PATIENCE, noted).await.map_err(|_| {
+        let message = "the position counts, but the disk has not noted that positions are given; put it again";
+        Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "slow_disk", message)
+    })??;
     Ok(StatusCode::NO_CONTENT)
 }
 

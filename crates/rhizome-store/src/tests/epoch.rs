@@ -47,9 +47,22 @@ fn a_damaged_copy_of_the_epoch_is_repaired_from_the_other() {
 }
 
 #[test]
-fn an_epoch_that_is_damaged_or_unreadable_in_both_copies_counts_as_none() {
-    let spoilers: [fn(&FakeDisk); 3] = [
-        |disk| disk.spoil_sectors("epoch", 0..1 << 20),
+fn an_epoch_that_cannot_be_read_fails_a_start_and_a_check_until_it_is_removed() {
+    let (disk, store) = delivered([1]);
+    store.save_epoch(b"seventh").unwrap();
+    let peek = || Store::peek_epoch(&disk, Label::new([1; 32], [2; 32].into()));
+    assert_eq!(peek().unwrap(), "seventh");
+    disk.spoil_sectors("epoch", 0..1 << 20);
+    for error in [peek().err(), try_open(&disk).err()] {
+        assert!(error.unwrap().to_string().contains("`epoch`"));
+    }
+    disk.remove("epoch").unwrap();
+    assert_eq!(epoch(&disk), "");
+}
+
+#[test]
+fn an_epoch_that_is_damaged_in_both_copies_counts_as_none() {
+    let spoilers: [fn(&FakeDisk); 2] = [
         |disk| disk.tamper("epoch", |bytes| bytes.truncate(50)),
         |disk| {
             disk.tamper("epoch", |bytes| {
@@ -75,6 +88,22 @@ fn an_epoch_does_not_outlive_the_deliveries_before_it() {
     assert_eq!(found.epoch, "");
     (1..4).for_each(|height| TestBlock::at(height).deliver(&store).unwrap());
     assert_eq!(epoch(&disk), "");
+}
+
+#[test]
+fn nor_does_it_outlive_its_log_although_that_was_empty_when_the_epoch_was_saved() {
+    for (is_of_format_8, operations) in (0..40).flat_map(|count| [(false, count), (true, count)]) {
+        let disk = FakeDisk::default();
+        let store = if is_of_format_8 { open_as(8, &disk).unwrap().0 } else { open(&disk) };
+        store.save_epoch(b"first").unwrap();
+        TestBlock::at(1).deliver(&store).unwrap();
+        assert_eq!([epoch(&disk), epoch(&disk)], ["first"; 2]);
+        [LOG, MIRROR].into_iter().for_each(|name| disk.remove(name).unwrap());
+        disk.fail_after(operations, Failure::Forever);
+        let _ = try_open(&disk);
+        disk.heal();
+        assert_eq!([epoch(&disk), epoch(&disk)], [""; 2]);
+    }
 }
 
 #[test]

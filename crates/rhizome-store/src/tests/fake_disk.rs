@@ -40,6 +40,8 @@ struct State {
     durable_names: BTreeMap<String, usize>,
     operations: u64,
     failure: Option<(u64, Failure)>,
+    /// If this is set, the failure has this number, and reads and listings count as operations too.
+    errno: Option<i32>,
     full: bool,
     capacity: Option<usize>,
 }
@@ -63,6 +65,12 @@ impl FakeDisk {
     pub fn fail_after(&self, operations: u64, failure: Failure) {
         let mut state = self.0.lock();
         state.failure = Some((state.operations + operations, failure));
+    }
+
+    /// Like [`fail_after`](Self::fail_after), but reads and listings count too from now on.
+    pub fn fail_any_after(&self, operations: u64, failure: Failure, errno: i32) {
+        self.0.lock().errno = Some(errno);
+        self.fail_after(operations, failure);
     }
 
     pub fn heal(&self) {
@@ -136,13 +144,19 @@ impl FakeDisk {
         self.0.lock().used()
     }
 
+    fn look(&self) -> io::Result<MutexGuard<'_, State>> {
+        let may_fail = self.0.lock().errno.is_some();
+        if may_fail { self.operate() } else { Ok(self.0.lock()) }
+    }
+
     fn operate(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.0.lock();
         let now = state.operations;
         state.operations += 1;
         match state.failure {
             Some((at, failure)) if now == at || (now > at && failure == Failure::Forever) => {
-                Err(io::Error::other("injected failure"))
+                let plain = || io::Error::other("injected failure");
+                Err(state.errno.map_or_else(plain, io::Error::from_raw_os_error))
             }
             _ => Ok(state),
         }
@@ -170,7 +184,7 @@ impl Disk for FakeDisk {
     }
 
     fn read_parts(&self, name: &str, parts: &[Range<usize>]) -> io::Result<Vec<u8>> {
-        let state = self.0.lock();
+        let state = self.look()?;
         let id = *state.names.get(name).ok_or(io::ErrorKind::NotFound)?;
         let bad = &state.files[id].unreadable;
         if parts.iter().any(|part| part.start < bad.end && bad.start < part.end) {
@@ -181,7 +195,7 @@ impl Disk for FakeDisk {
     }
 
     fn list(&self, dir: &str) -> io::Result<Vec<(String, u64)>> {
-        let state = self.0.lock();
+        let state = self.look()?;
         let inside = state.names.iter().filter(|(name, _)| split(name).0 == dir);
         Ok(inside
             .map(|(name, &id)| (split(name).1.to_owned(), state.files[id].visible.len() as u64))

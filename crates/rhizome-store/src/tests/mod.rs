@@ -30,7 +30,11 @@ mod rivals;
 #[cfg(test)]
 mod segments;
 #[cfg(test)]
+mod side_files;
+#[cfg(test)]
 mod slow_disk;
+#[cfg(test)]
+mod starts;
 
 use std::io;
 

@@ -33,7 +33,7 @@ fn a_gap_is_reported_once_and_never_for_heights_that_a_sole_producer_excluded() 
 #[test]
 fn a_host_that_gave_a_position_is_remembered_through_power_loss() {
     let (disk, store) = delivered([]);
-    assert!(!store.was_given_position());
+    assert!(!store.was_given_position().unwrap());
     store.remember_given_position().unwrap();
     disk.lose_power(Survivors::None);
     assert!(try_open(&disk).unwrap().1.was_given_position);
@@ -244,9 +244,9 @@ fn the_entered_blocks_are_remembered_unless_their_file_is_damaged() {
     let spans = [(9, 12), (4, 4), (1, 2)].map(|(first, last)| first.into()..=last.into());
     store.remember_entered(&spans).unwrap();
     store.remember_entered(&spans[..2]).unwrap();
-    assert_eq!(store.remembered_entered(), spans[..2]);
+    assert_eq!(store.remembered_entered().unwrap(), spans[..2]);
     disk.open("entered").unwrap().write_at(48, &[0xff]).unwrap();
-    assert_eq!(store.remembered_entered(), []);
+    assert_eq!(store.remembered_entered().unwrap(), []);
 }
 
 #[test]

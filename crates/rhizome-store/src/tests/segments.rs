@@ -57,10 +57,22 @@ fn one_bad_copy_loses_no_segment_and_two_are_reported() {
     disk.spoil_sectors("segments", 0..4096);
     assert_eq!(found(&disk), [segment(2, 2)]);
     assert!(open(&disk).file_errors().is_empty());
+    disk.spoil_sectors("segments", 0..0);
     disk.tamper("segments", |bytes| bytes[(32 << 10) + 600] ^= 1);
     assert!(open(&disk).file_errors()[0].contains("`segments`: it is damaged"));
-    disk.spoil_sectors("segments", 0..1 << 20);
-    assert!(open(&disk).file_errors()[0].contains("`segments`"));
+}
+
+#[test]
+fn a_start_fails_for_as_long_as_a_failed_read_may_hide_a_segment() {
+    let (disk, store) = delivered([1]);
+    store.sign_segment(&segment(2, 1)).unwrap();
+    disk.tamper("segments", |bytes| bytes[(32 << 10) + 100] ^= 1);
+    for unreadable in [0..1 << 20, 0..4096] {
+        disk.spoil_sectors("segments", unreadable);
+        assert!(try_open(&disk).is_err_and(|error| error.to_string().contains("`segments`")));
+    }
+    disk.spoil_sectors("segments", 0..0);
+    assert_eq!(found(&disk), [segment(2, 1)]);
 }
 
 #[test]

@@ -1,0 +1,73 @@
+//! Starts in which each operation of the disk fails in turn, reads included.
+
+use rustix::io::Errno;
+
+use super::fake_disk::{Failure, FakeDisk};
+use super::{HISTORY, TestBlock, delivered, story, try_open};
+use crate::{Found, Label, Segment, Store};
+
+/// All that a node concludes from a start, but for the hints. The disk must be sound again.
+fn conclusions((store, found): (Store, Found)) -> String {
+    let signed = Vec::from_iter(store.ledger().unfinished().map(|header| header.name()));
+    let signed = Vec::from_iter(signed.into_iter().map(|name| store.read_signed(name).unwrap()));
+    found.held.iter().for_each(|header| TestBlock::at(header.height).assert_held(&store));
+    let Found { neighbours, rates, unfinished, .. } = Found::default();
+    format!("{} {:?} {signed:?}", story(&store), Found { neighbours, rates, unfinished, ..found })
+}
+
+fn assert_a_start_fails_or_concludes_alike(sound: &FakeDisk) {
+    let expected = conclusions(try_open(&sound.backup()).unwrap());
+    for errno in [Errno::IO, Errno::ACCESS, Errno::MFILE, Errno::NOSPC] {
+        for failure in [Failure::Once, Failure::Forever] {
+            for step in 0.. {
+                let disk = sound.backup();
+                disk.fail_any_after(step, failure, errno.raw_os_error());
+                let (first, has_failed) = (try_open(&disk), disk.operations() > step);
+                disk.heal();
+                let case = format!("{errno}, {failure:?}, at step {step}");
+                if let Ok(first) = first {
+                    assert_eq!(conclusions(first), expected, "{case}");
+                }
+                assert_eq!(conclusions(try_open(&disk).unwrap()), expected, "after {case}");
+                if !has_failed {
+                    assert!(step > 20);
+                    break;
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn no_error_makes_a_start_miss_a_file() {
+    let (disk, store) = delivered(1..=5);
+    let signed = TestBlock::at(6);
+    store.sign(&signed.header, &signed.bytes).unwrap();
+    store.sign_segment(&Segment { height: 7, len: 9, signed: "begun".into() }).unwrap();
+    store.save_epoch(b"seventh").unwrap();
+    store.remember_skips(b"proven").unwrap();
+    store.remember_entered(&[1.into()..=5.into()]).unwrap();
+    store.remember_bulletins(b"signed").unwrap();
+    store.remember_released(4).unwrap();
+    store.remember_given_position().unwrap();
+    assert_a_start_fails_or_concludes_alike(&disk);
+    store.close().unwrap();
+    assert_a_start_fails_or_concludes_alike(&disk);
+}
+
+#[test]
+fn no_error_makes_a_start_assume_a_file() {
+    assert_a_start_fails_or_concludes_alike(&FakeDisk::default());
+    assert_a_start_fails_or_concludes_alike(&delivered([1]).0);
+}
+
+#[test]
+fn no_error_changes_the_outcome_of_a_migration() {
+    for format in 5..Label::FORMAT {
+        let (disk, label) = (FakeDisk::default(), Label::new([1; 32], [2; 32].into()));
+        let (store, _) =
+            Store::open(disk.clone(), Label { format, ..label }, HISTORY, [0; 32]).unwrap();
+        TestBlock::at(1).deliver(&store).unwrap();
+        assert_a_start_fails_or_concludes_alike(&disk);
+    }
+}
