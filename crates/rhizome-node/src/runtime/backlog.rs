@@ -6,20 +6,23 @@
 //! - cut-offs by the roster;
 //! - confirmations by the window, since a disk that records none takes no new block;
 //! - evidence by what the store would keep of each producer;
-//! - disputes and prunings by a fixed number. A pruning does the work of all before it, except that
-//!   it also reports as gaps the heights that those excluded.
+//! - disputes and prunings by fixed numbers. A pruning does the work of the one before it, except that
+//!   it also reports as gaps the heights which that one excluded.
 
 use std::collections::VecDeque;
 
 use crate::sans_io::Note;
 use crate::store::{EVIDENCE_PER_PRODUCER, Evidence};
 
-/// The most disputes, and the most prunings, that wait. A whole window has several times fewer.
-const MAX_OF_A_KIND: usize = 1024;
+/// A whole window has several times fewer.
+const MAX_DISPUTES: usize = 1024;
+/// The mesh prunes once for each skip, and may pass all its blocks in one step. No log holds more blocks than this.
+const MAX_PRUNINGS: usize = 1 << 17;
 
 #[derive(Default)]
 pub struct Backlog {
     notes: VecDeque<Note>,
+    prunings: usize,
 }
 
 impl Backlog {
@@ -30,9 +33,14 @@ impl Backlog {
     pub fn push(&mut self, note: Note) {
         match &note {
             Note::Prune { .. } => {
-                let is_pruning = |note: &Note| matches!(note, Note::Prune { .. });
-                if self.notes.iter().filter(|note| is_pruning(note)).count() >= MAX_OF_A_KIND {
-                    self.notes.retain(|note| !is_pruning(note));
+                let last = self.notes.iter().rposition(|note| matches!(note, Note::Prune { .. }));
+                let is_spent = |&last: &usize| {
+                    self.prunings == MAX_PRUNINGS
+                        || matches!(self.notes[last], Note::Prune { height, last_block } if height == last_block)
+                };
+                match last.filter(is_spent) {
+                    Some(last) => drop(self.notes.remove(last)),
+                    None => self.prunings += 1,
                 }
             }
             Note::Evidence(Evidence { producer, .. }) => {
@@ -44,7 +52,7 @@ impl Backlog {
             Note::Disputed { .. } => {
                 let disputes =
                     self.notes.iter().filter(|queued| matches!(queued, Note::Disputed { .. }));
-                if disputes.count() >= MAX_OF_A_KIND {
+                if disputes.count() >= MAX_DISPUTES {
                     return;
                 }
             }
@@ -69,7 +77,7 @@ mod tests {
 
     #[test]
     fn notes_come_out_as_they_went_in_while_there_is_room() {
-        let notes = || (1..=MAX_OF_A_KIND as u64).map(pruned);
+        let notes = || (1..=100_000).map(pruned);
         let mut backlog = Backlog::default();
         for _ in 0..2 {
             notes().for_each(|note| backlog.push(note));
@@ -80,9 +88,9 @@ mod tests {
     #[test]
     fn a_flood_of_prunings_takes_bounded_room_and_the_last_one_stays() {
         let mut backlog = Backlog::default();
-        for height in 1..5000 {
+        for height in 1..5 * MAX_PRUNINGS as u64 {
             backlog.push(pruned(height));
-            assert!(backlog.notes.len() <= MAX_OF_A_KIND);
+            assert!(backlog.notes.len() <= MAX_PRUNINGS);
             assert_eq!(backlog.notes.back(), Some(&pruned(height)));
         }
     }
