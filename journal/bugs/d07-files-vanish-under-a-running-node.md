@@ -11,4 +11,4 @@ That first form let nodes whose whole directory was emptied or unmounted confirm
 
 **Test.** `block_files_that_vanish_under_a_running_node_are_fetched_again_unasked` and `nodes_whose_logs_vanish_under_them_confirm_nothing` in `crates/rhizome/tests/processes/faults.rs`. On real processes both of the tester's cases had 50 files of 50, in one run each. Three tests had removed a folder to make writes fail, and now put a dangling link in its place.
 
-**Cost.** One listing every 3 s, not measured. Wrong bytes of the right length are still found only at a file's next read.
+**Cost.** One listing every 3 s, not measured. Wrong bytes of the right length are found by [reading the files again](b10-rotten-file-is-never-mended.md).

@@ -3,17 +3,21 @@
 //! Each round reads one block that has not been read since the start, and one that the mesh lacks although
 //! the log has it. That is a block whose last read failed, or a rival whose header has been listed since.
 //! Now and then the folder is listed too, which shows the files that have vanished since they were read.
+//! Bytes may also go bad in place, so all blocks are read again in turn.
 
 use std::time::Duration;
 
-use rhizome_mesh::{Height, SignedHeader, Time};
+use rhizome_mesh::{BlockName, Height, SignedHeader, Time};
 use rhizome_transport::Mesh;
 
 use super::Shared;
 use crate::sans_io::CHECK_A_BLOCK_EVERY;
-use crate::store::{Condition, Header};
+use crate::store::{Condition, Header, Ledger};
 
 const LIST_EVERY: Duration = Duration::from_secs(3);
+const SCRUB_EVERY: Duration = Duration::from_secs(50);
+/// A larger block takes several rounds, which bounds the load on the disk.
+const SCRUBBED_IN_A_ROUND: usize = 8 << 20;
 
 #[derive(Default)]
 pub struct Checks {
@@ -21,6 +25,36 @@ pub struct Checks {
     list_at: Time,
     /// The height that was tried again last. The blocks take turns, newest first.
     retried: u64,
+    scrub: Scrub,
+}
+
+/// A pass over the delivered blocks, newest first. The reads after a start stand for the first pass.
+#[derive(Default)]
+struct Scrub {
+    began_at: Option<Time>,
+    /// The heights below this one are left.
+    reached: u64,
+    rounds_to_rest: usize,
+}
+
+impl Scrub {
+    /// The block to read in this round.
+    fn next(&mut self, now: Time, ledger: &Ledger) -> Option<BlockName> {
+        if self.rounds_to_rest > 0 {
+            self.rounds_to_rest -= 1;
+            return None;
+        }
+        let Some(height) = ledger.heights().rfind(|&height| height < self.reached) else {
+            if now - *self.began_at.get_or_insert(now) >= SCRUB_EVERY {
+                (self.began_at, self.reached) = (Some(now), u64::MAX);
+            }
+            return None;
+        };
+        let header = ledger.delivered(height)?;
+        self.reached = height;
+        self.rounds_to_rest = header.size.saturating_sub(1) / SCRUBBED_IN_A_ROUND;
+        Some(header.name())
+    }
 }
 
 impl Checks {
@@ -34,7 +68,8 @@ impl Checks {
             self.list_at = now + LIST_EVERY;
             reader.check_folder();
         }
-        if let Some(name) = store.newest_unread() {
+        if let Some(name) = store.newest_unread().or_else(|| self.scrub.next(now, &store.ledger()))
+        {
             reader.check(name);
         }
 
