@@ -9,4 +9,4 @@ The same happens if the pin's window is shorter than the witnesses', and the fol
 
 **Fix.** None has been tried. A node that goes by its pins could ask them for the names at each needed height that none of them offers.
 
-**Test.** The test of `crates/rhizome-lab/tests/control_plane/starved_followers.rs` is expected to fail. The mixes count these stalls as `StarvedByPins`.
+**Test.** `a_follower_gets_the_block_that_its_pins_judge_has_refused` in `crates/rhizome-lab/tests/control_plane/starved_nodes.rs` is expected to fail. The mixes count these stalls as `StarvedByPins`.

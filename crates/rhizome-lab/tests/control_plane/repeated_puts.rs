@@ -1,4 +1,4 @@
-//! Confirmed bytes that are put again, at a producer which has lost its disk since the 201.
+//! Confirmed bytes that are put again, at a producer whose disk has no record of a 201.
 //!
 //! These fail: see `journal/bugs/wiped-producer-refuses-confirmed-bytes.md`.
 
@@ -8,7 +8,7 @@ use crate::net::{Put, bytes};
 
 #[test]
 #[should_panic = "a 409 for confirmed bytes"]
-fn they_get_no_409_after_a_refounding() {
+fn they_get_no_409_after_a_lost_disk_and_a_refounding() {
     let mut net = running(6, staked(6, 2..6));
     confirm_all(&mut net, [1]);
     net.wipe(0);
@@ -34,4 +34,18 @@ fn they_get_no_409_if_the_producer_has_heard_of_the_loser_first() {
     assert!(net.run_until(30_000, |net| net.is_ready(0)));
     let put = net.publish_again(0, name(&net, 0, 1), bytes(1, 1000, 0));
     assert!(matches!(put, Put::Taken | Put::Later), "a 409 for confirmed bytes");
+}
+
+#[test]
+#[should_panic = "a 409 for confirmed bytes"]
+fn they_get_no_409_if_they_were_confirmed_in_the_background() {
+    let mut net = running(6, staked(6, 2..6));
+    cut_off(&mut net, [4, 5]);
+    assert!(put(&mut net, 0, 1).is_err_and(|error| error.starts_with("Unconfirmed")));
+    cut_off(&mut net, []);
+    assert!(net.run_until(30_000, |net| net.unconfirmed(0) == 0));
+    net.reload(&refounded(staked(6, 2..4), 1));
+    net.run(10_000);
+    let ended = net.confirm(0, 1);
+    assert!(ended.result().is_ok() || !ended.is_ruled_out, "a 409 for confirmed bytes");
 }

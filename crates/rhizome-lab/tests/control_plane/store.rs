@@ -113,11 +113,6 @@ impl Store {
         self.to_read.get_mut().insert(name);
     }
 
-    /// Whether the status names a damaged file.
-    pub fn reports_damage(&self, ledger: &Ledger) -> bool {
-        delivered(ledger).any(|block| self.unsound.get(&block.name()) == Some(&Condition::Damaged))
-    }
-
     fn condition(&self, ledger: &Ledger, name: BlockName) -> Option<Condition> {
         ledger.own(name.height.0).filter(|header| header.hash == name.hash)?;
         Some(self.unsound.get(&name).copied().unwrap_or(Condition::Sound))

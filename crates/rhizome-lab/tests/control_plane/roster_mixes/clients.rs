@@ -9,7 +9,7 @@ use rhizome_mesh::{Backend, BlockHash, BlockName, Height, Time};
 use rhizome_node::PublishError;
 
 use super::drafts::Edition;
-use super::kind::{Kind, one};
+use super::kind::{Kind, Nodes, one};
 use super::story::Story;
 use super::{Breach, Judged, Seen};
 use crate::net::{Put, bytes};
@@ -28,6 +28,8 @@ pub const BLOCK_SIZE: usize = 1000;
 pub struct Confirmed {
     pub hash: BlockHash,
     pub at: Time,
+    /// The nodes that have given a 201 for it, and still have that disk.
+    pub told_by: Nodes,
 }
 
 /// A `GET` that waits for other members' word.
@@ -201,8 +203,12 @@ impl Story {
             self.log(format_args!("{node} answers for {height}: {:?}", ended.result()));
             if ended.result().is_ok() {
                 self.tally.add(Seen::Confirmed, !self.confirmed.contains_key(&height));
-                let first =
-                    self.confirmed.entry(height).or_insert(Confirmed { hash, at: self.net.now });
+                let first = self.confirmed.entry(height).or_insert(Confirmed {
+                    hash,
+                    at: self.net.now,
+                    told_by: Nodes::new(),
+                });
+                first.told_by.insert(node);
                 let is_same = first.hash == hash;
                 self.note(Breach::TwoConfirmed.unless(is_same, || format!("{node} at {height}")));
             } else if let Err(PublishError::Conflict { .. } | PublishError::TooOld) = ended.result()

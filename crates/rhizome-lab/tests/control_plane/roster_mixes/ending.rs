@@ -263,12 +263,6 @@ impl Story {
                  lacks {lacking:?} above {floor}, is linked to {neighbours:?}"
             )
         };
-        let mut unready = self.running();
-        unready.retain(|&node| !self.net.is_ready(node));
-        let are_starved = self.is_wide()
-            && !unready.is_empty()
-            && unready.iter().all(|&node| self.is_starved_by_pins(node));
-        let breach = if are_starved { Breach::StarvedByPins } else { Breach::Stall };
-        (breach, self.running().into_iter().take(10).map(state).collect())
+        (self.kind_of_stall(), self.running().into_iter().take(10).map(state).collect())
     }
 }

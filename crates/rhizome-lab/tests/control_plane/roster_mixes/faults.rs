@@ -76,7 +76,7 @@ impl Story {
 
     pub fn replace_disk(&mut self, node: usize, disk: Disk) {
         self.net.nodes[node].disk = disk;
-        self.replaced_at.insert(node, self.net.now);
+        self.confirmed.values_mut().for_each(|block| _ = block.told_by.remove(&node));
     }
 
     pub fn crash_the_faulty(&mut self) {
@@ -234,7 +234,10 @@ impl Story {
             }
             self.log(format_args!("{holders:?} hold {height}"));
             holders.iter().for_each(|&node| disks[node].store(now, block.clone()));
-            self.confirmed.insert(height, Confirmed { hash: block.header.hash(), at: now });
+            self.confirmed.insert(
+                height,
+                Confirmed { hash: block.header.hash(), at: now, told_by: Nodes::new() },
+            );
         }
         self.net.run(3000);
         self.net.nodes.iter_mut().zip(&disks).for_each(|(node, disk)| node.disk = disk.clone());

@@ -52,9 +52,9 @@ enum Breach {
     NoCustodian,
     /// All say "healthy", and a witness whose disk was replaced lacks such a block.
     HealthyTooSoon,
-    /// Confirmed bytes got a 409 from a node that has kept its disk since the 201.
+    /// Confirmed bytes got a 409 from a node that has given their 201, on the same disk.
     ConfirmedRefused,
-    /// Confirmed bytes got a 409 from one that has not.
+    /// Confirmed bytes got a 409 from any other producer.
     ForgottenRefused,
     /// Witnesses have ruled out the only block that was signed for a height.
     UndisputedRefused,
@@ -63,8 +63,10 @@ enum Breach {
     /// The same, with other producers' blocks above it.
     AcceptedPushedOut,
     PrunedEarly,
-    /// A stall of only those nodes whose pins have refused or cancelled a confirmed block.
+    /// A stall of only those nodes whose pins have waived or pruned a block.
     StarvedByPins,
+    /// A stall of only those nodes that have no place for a block which too few witnesses show.
+    StarvedOfPlaces,
     /// A node is ready, long after it has lost the file of a delivered block.
     ReadyWithoutFile,
     /// A running node has refused the roster whose witnesses are in office.

@@ -48,8 +48,6 @@ pub struct Story {
     /// The nodes that are stopped for good.
     pub gone: Nodes,
     pub backups: Vec<Disk>,
-    /// When each node last got an old disk or an empty one.
-    pub replaced_at: BTreeMap<usize, Time>,
     /// The epochs in which an honest witness has taken office, by number.
     pub offices: BTreeMap<u64, Office>,
     /// A node has just moved on or taken office.
@@ -119,7 +117,6 @@ impl Story {
             producers: Nodes::new(),
             gone: Nodes::new(),
             backups: vec![Disk::default(); count],
-            replaced_at: BTreeMap::new(),
             offices: BTreeMap::new(),
             stirred: None,
             clients: (0..count).map(|_| Client::default()).collect(),

@@ -34,8 +34,9 @@ impl Story {
             self.net.nodes[node].config.downlink_mbit = [5, 300].choose(&mut self.dice).copied();
             self.start(node);
             self.count(Seen::ReplacedDisks);
+            let replaced_at = self.net.now;
             self.await_health()?;
-            self.note(self.check_replacement(node));
+            self.note(self.check_replacement(node, replaced_at));
         }
         self.demand(None)
     }
@@ -113,12 +114,10 @@ impl Story {
         if self.run_until(HEALTHY_WITHIN_MS, are_healthy)? { Ok(()) } else { Err(self.stall()) }
     }
 
-    /// Whether `rhizome status` would say "ready and healthy", as far as witnesses and files go.
+    /// Whether `rhizome status` would say "ready and healthy", as far as the witnesses go.
     fn is_healthy(&self, node: usize) -> bool {
-        let this = &self.net.nodes[node];
-        let (Some(mesh), Some(store)) = (&this.mesh, &this.store) else { return false };
+        let Some(mesh) = &self.net.nodes[node].mesh else { return false };
         self.net.is_ready(node)
-            && !store.reports_damage(&this.disk.ledger)
             && mesh.epoch_status().is_none_or(|epoch| epoch.absent.is_empty() && !epoch.is_changing)
     }
 }

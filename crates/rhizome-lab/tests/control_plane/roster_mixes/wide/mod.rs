@@ -10,6 +10,7 @@ mod judges;
 mod positions;
 mod promises;
 mod rosters;
+mod stalls;
 mod tests;
 
 use std::collections::BTreeSet;

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use rhizome_mesh::{BlockName, Height};
+use rhizome_mesh::{BlockName, Height, Time};
 
 use crate::roster_mixes::clients::{READY_LAGS, READY_WINDOW};
 use crate::roster_mixes::kind::{Nodes, Weights};
@@ -88,9 +88,12 @@ impl Story {
         }
     }
 
-    /// The operator is about to rely on a witness whose disk was replaced.
-    pub(super) fn check_replacement(&self, node: usize) -> Judged {
-        let lacks = |&name: &BlockName| !self.net.nodes[node].disk.has_file(name);
+    /// The operator is about to rely on a witness whose disk was replaced. Later blocks did not need its vote.
+    pub(super) fn check_replacement(&self, node: usize, replaced_at: Time) -> Judged {
+        let lacks = |&name: &BlockName| {
+            self.confirmed[&name.height.0].at <= replaced_at
+                && !self.net.nodes[node].disk.has_file(name)
+        };
         let lacking = Vec::from_iter(self.owed_from(0).filter(lacks).map(|name| name.height.0));
         Breach::HealthyTooSoon.unless(lacking.is_empty(), || format!("{node} lacks {lacking:?}"))
     }
@@ -146,8 +149,9 @@ impl Story {
         }
         let details = || format!("{node} at {height}: {why}");
         if self.owed_from(height).any(|owed| owed == name) {
-            let is_sound = self.replaced_at.get(&node) < Some(&self.confirmed[&height].at);
-            let breach = if is_sound { Breach::ConfirmedRefused } else { Breach::ForgottenRefused };
+            let remembers = self.confirmed[&height].told_by.contains(&node);
+            let breach =
+                if remembers { Breach::ConfirmedRefused } else { Breach::ForgottenRefused };
             return Err((breach, details()));
         }
         // A liar disputes any height by naming a block that it has made up.
@@ -181,22 +185,6 @@ impl Story {
             let (top, answer) = (self.top(), self.net.get(node, height));
             format!("{node} lacks {height} of {top}, and would say {answer}")
         })
-    }
-
-    /// Whether a node that goes by its pins lacks a witness's block, which a pin has waived or pruned.
-    pub fn is_starved_by_pins(&self, node: usize) -> bool {
-        let disk = |node: usize| &self.net.nodes[node].disk;
-        let witnesses = self.newest().map(|office| office.weights.witnesses()).unwrap_or_default();
-        let is_out_of_reach = |name: BlockName| {
-            let height = name.height.0;
-            let withholds = |&pin: &usize| self.has_waived(pin, name) || height <= disk(pin).floor;
-            height > disk(node).floor
-                && !self.has_delivered_file(node, height)
-                && witnesses.iter().any(|&witness| disk(witness).has_file(name))
-                && self.cast.sentries.iter().any(withholds)
-        };
-        node >= self.cast.public
-            && self.net.signed.iter().any(|header| is_out_of_reach(header.name()))
     }
 
     /// The confirmed blocks of the window from this height on, newest first.

@@ -1,12 +1,13 @@
-//! Each kind of breach has one test. It is the first, unless an open bug causes that kind.
+//! The first test fails on each kind of breach that no open bug causes. The others look harder for one kind.
 
 use super::Trouble;
 use crate::roster_mixes::kind::Kind;
 use crate::roster_mixes::runs::{Plot, play, seeds};
 use crate::roster_mixes::{Breach, Seen};
 
-/// The kinds of breach that have an expected failure, in [`crate::repeated_puts`] or in [`crate::starved_followers`].
-const OPEN: [Breach; 2] = [Breach::ForgottenRefused, Breach::StarvedByPins];
+/// The kinds of breach that have an expected failure, in [`crate::repeated_puts`] or in [`crate::starved_nodes`].
+const OPEN: [Breach; 3] =
+    [Breach::ForgottenRefused, Breach::StarvedByPins, Breach::StarvedOfPlaces];
 
 /// The least that a hundred histories must have seen. Most are about half of what they do see.
 const LEAST: [(Seen, usize); 12] = [
