@@ -1,6 +1,6 @@
 # B25. The only public member denies a confirmed block, if no long list of witnesses helps it
 
-**Status:** fixed. **Found by:** the project, as [the cost of an earlier fix](hub-polls-pins.md). The outside tester of the others' leads showed it.
+**Status:** fixed. **Found by:** the project, as [the cost of an earlier fix](hub-polls-pins-that-are-no-witnesses.md). The outside tester of the others' leads showed it.
 
 **How it showed.** Seven hidden members pinned one public member. It came back empty beside the four that had missed a block, was ready, and answered 404. Real processes.
 
