@@ -45,7 +45,7 @@ The 401's proof never changed, so a program that took a stopped node's port coul
 Only the last was built. The command has a transport of its own that never dials twice, because a pool would silently reconnect between the proof and the token.
 
 - A proof would let a stranger try guesses of an operator's token offline. So such a node answers only a challenge that carries a MAC under the token. A squatter does get that MAC, where it got the token before.
-- A tunnel is a relay, and nothing tells it from a thief. The user vouches for one by a URL, or by naming both the address and the token's file. It must still pass on a fresh proof.
+- A tunnel is a relay, and nothing tells it from a thief. The user vouches for one by a URL. It must still pass on a fresh proof. Naming both the address and the token's file counted too at first, and [leaked a shared token](bugs/tk4-sibling-vouches-for-a-relay.md).
 - The 401 keeps its old proof, for the lab's recorder and for clients that follow 0.4.0's manual.
 
 ## Still open

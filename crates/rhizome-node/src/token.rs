@@ -3,7 +3,7 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -46,24 +46,41 @@ impl TokenFile {
             Ok(found) => !found.is_dir(),
             Err(error) => error.kind() == io::ErrorKind::NotFound,
         };
-        let spares =
-            (1..=SPARE_NAMES).map(|number| self.0.with_extension(format!("spare{number}")));
-        let usable = std::iter::once(self.0.clone()).chain(spares).find(is_usable);
+        let usable = std::iter::once(self.0.clone()).chain(self.spares()).find(is_usable);
         usable.map_or(self, Self)
+    }
+
+    /// Removes the spares that are out of use, or the next damage would bring an old token back.
+    #[cfg_attr(not(feature = "http"), expect(dead_code, reason = "only the API makes a token"))]
+    pub(crate) fn remove_other_spares(&self) {
+        for spare in self.spares().filter(|spare| *spare != self.0) {
+            // Most are absent, and one that is damaged cannot be removed.
+            let _ = fs::remove_file(spare);
+        }
+    }
+
+    fn spares(&self) -> impl Iterator<Item = PathBuf> {
+        (1..=SPARE_NAMES).map(|number| self.0.with_extension(format!("spare{number}")))
     }
 
     /// The token. A file with anything else is an error.
     pub fn read(&self) -> io::Result<String> {
+        self.read_with_owner().map(|(token, _)| token)
+    }
+
+    /// The token, and the user whose file it is.
+    pub fn read_with_owner(&self) -> io::Result<(String, u32)> {
         let no_token = || io::Error::new(io::ErrorKind::InvalidData, "the file holds no token");
         // Opening a pipe would wait for a writer.
         if !fs::metadata(&self.0)?.is_file() {
             return Err(no_token());
         }
-        let mut text = String::new();
-        File::open(&self.0)?.take(2 * HEX_DIGITS as u64).read_to_string(&mut text)?;
+        let (file, mut text) = (File::open(&self.0)?, String::new());
+        let owner = file.metadata()?.uid();
+        file.take(2 * HEX_DIGITS as u64).read_to_string(&mut text)?;
         let token = text.trim();
         if token.len() == HEX_DIGITS && token.bytes().all(|byte| byte.is_ascii_hexdigit()) {
-            Ok(token.to_owned())
+            Ok((token.to_owned(), owner))
         } else {
             Err(no_token())
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rhizome_link::{Addresses, Dropped, Lines, PeerId, Time};
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::config::{Config, ConfigError};
-use rhizome_multicast::report::{Counters, PeerStatus, Status, in_mbit};
+use rhizome_multicast::report::{Counters, NotReady, PeerStatus, Status, in_mbit};
 use rhizome_overlay::{Overlay, Pin, PublicKey, Roster};
 use rhizome_trace::Recorder;
 use rhizome_wire::names::Height;
@@ -165,6 +165,24 @@ impl<B: Backend> Mesh<B> {
         self.reconsider_headers(now);
         self.follow_table(now);
         disowned
+    }
+
+    /// Whether the node has caught up since its start, and has delivered each block of its own that is on its way.
+    /// Unlike [`readiness`](Self::readiness), this stays true while the node is cut off.
+    pub fn has_own_blocks(&self, now: Time) -> Result<(), NotReady> {
+        if !self.has_caught_up() {
+            self.readiness(now)?;
+        }
+        let me = self.multicast.config.identity.key();
+        let coming = self.table.newest_first().filter(|entry| {
+            !entry.is_delivered
+                && entry.header.fields().producer == me
+                && self.is_coming(now, entry.header.height())
+        });
+        match coming.count() {
+            0 => Ok(()),
+            missing => Err(NotReady::CatchingUp { missing }),
+        }
     }
 
     /// The node at a glance.

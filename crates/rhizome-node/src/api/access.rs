@@ -45,6 +45,7 @@ impl Guard {
             return Ok(Self::Open);
         }
         let file = TokenFile(path::absolute(&config.own_token.0)?).or_spare();
+        file.remove_other_spares();
         let found = file.read();
         let make = |_| hex::encode(rand::random::<[u8; 32]>());
         let token = found.as_ref().map_or_else(make, Clone::clone);

@@ -45,6 +45,11 @@ impl Expected {
 }
 
 impl Refusal {
+    /// The client's own refusal to go on with a listener that may not be the node.
+    pub(super) fn unproven(message: String) -> Self {
+        Self { error: "unauthorized".into(), message, is_temporary: false }
+    }
+
     /// Whether the error is a refusal of this name.
     pub fn is(error: &anyhow::Error, name: &str) -> bool {
         error.downcast_ref().is_some_and(|refusal: &Self| refusal.error == name)

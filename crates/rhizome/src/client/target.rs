@@ -1,13 +1,13 @@
 //! Finds the node that a command was pointed at, and decides whether that may have the token.
 //!
 //! Invariant: a token leaves only after a fresh proof that its node answers, or to an `https://` address that the user has
-//! named together with it.
+//! named together with it. A client that has a token makes no request without one of those.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use anyhow::{Context, anyhow, ensure};
-use rhizome_node::{Challenge, DEFAULT_PORT, Ends, Introduction, PublicKey, Settings, TokenFile};
+use rhizome_node::{Challenge, DEFAULT_PORT, Introduction, PublicKey, Settings, TokenFile};
 use serde::Deserialize;
 
 use super::Client;
@@ -21,8 +21,6 @@ const GIVE_TOKEN: &str =
 pub struct Target {
     /// Where the node may be, the likeliest first.
     addresses: Vec<Address>,
-    /// Whether the user has given the address.
-    is_named: bool,
     /// The key of the node that is meant, if only its settings say where it is.
     key: Option<PublicKey>,
     token: Option<Token>,
@@ -30,8 +28,17 @@ pub struct Target {
 
 struct Token {
     text: String,
-    /// Whether the user has given its file. Otherwise it is that of the settings.
-    is_named: bool,
+    source: Source,
+}
+
+#[derive(PartialEq)]
+enum Source {
+    /// The user has given its file.
+    Named,
+    /// The setting `api_token_file`.
+    Setting,
+    /// A node that ran as this user has made it.
+    DataDir { owner: u32 },
 }
 
 /// A connection that is ready for one request.
@@ -77,14 +84,19 @@ impl Target {
             Some(file) => {
                 let text = fs::read_to_string(&file)
                     .with_context(|| format!("cannot read {}", file.display()))?;
-                Some(Token { text: text.trim().into(), is_named: true })
+                Some(Token { text: text.trim().into(), source: Source::Named })
             }
-            None => api
-                .and_then(|api| api.token.or_else(|| api.own_token.or_spare().read().ok()))
-                .map(|text| Token { text, is_named: false }),
+            None => api.and_then(|api| match api.token {
+                Some(text) => Some(Token { text, source: Source::Setting }),
+                None if api.open => None,
+                None => {
+                    let (text, owner) = api.own_token.or_spare().read_with_owner().ok()?;
+                    Some(Token { text, source: Source::DataDir { owner } })
+                }
+            }),
         };
         let addresses = addresses.context("cannot use the API's address")?;
-        Ok(Self { addresses, is_named, key, token })
+        Ok(Self { addresses, key, token })
     }
 
     /// A read needs no token that only the node could point to, so it may do without a challenge.
@@ -114,52 +126,61 @@ impl Target {
         }
         let challenge = Challenge::new(in_hand.as_deref());
         let node: Introduction = match connection.get(&challenge.path(), Expected::Json) {
-            Err(error) if Refusal::is_final(&error) => return self.without_proof(address),
+            Err(error) if Refusal::is_final(&error) => {
+                ensure!(in_hand.is_none(), error.context(unproven(address)));
+                return self.without_proof(address);
+            }
             answer => parse(answer?)?,
         };
         self.check_key(node.key, address)?;
-        let (ends, is_proven) = (connection.ends, |token: &String| node.proves(&challenge, token));
-        let mut advice = match &node.token_file {
+        let (ends, is_direct) = (connection.ends, node.ends == connection.ends);
+        let file =
+            node.token_file.as_deref().filter(|_| is_direct && ends.server.ip().is_loopback());
+        let tokens = [in_hand, file.and_then(|file| self.token_in(file))];
+        let token = tokens.iter().flatten().find(|token| node.proves(&challenge, token)).cloned();
+        ensure!(token.is_some() || tokens == [None, None], unproven(address));
+        if !is_direct {
+            // Nothing tells a proxy from a thief that relays the challenge, so only the user can vouch for one.
+            ensure!(
+                token.is_none() || address.is_url(),
+                Refusal::unproven(format!(
+                    "{address} only passes requests on to a node, so it was not sent the token; if it is your proxy, tunnel or NAT, give `--api http://{address}`"
+                ))
+            );
+            // A proxy may close a connection after each answer.
+            connection = Connection::open(address)?;
+        }
+        connection.token = token;
+        let advice = match &node.token_file {
             Some(file) => format!(
                 "give `--api-token-file` with the node's token; on the node's machine it is in {file:?}, which only the node's user can read"
             ),
             None => GIVE_TOKEN.into(),
         };
-        let mut token = in_hand.filter(is_proven);
-        if node.ends != ends {
-            if token.take_if(|_| !self.trusts_relay(address, ends, node.ends)).is_some() {
-                advice = format!(
-                    "{address} only passes requests on to the node, so it was not sent the token; if it is your proxy or tunnel, give `--api http://{address}`"
-                );
-            }
-            // A proxy may close a connection after each answer.
-            connection = Connection::open(address)?;
-        } else if token.is_none() && !self.has_named_token() && ends.server.ip().is_loopback() {
-            let file = node.token_file.as_deref().and_then(TokenFile::named);
-            token = file.and_then(|file| file.read().ok()).filter(is_proven);
-        }
-        connection.token = token;
         Ok(Reached { connection, advice })
     }
 
-    /// The request goes without a token, and its own answer says what is wrong, if anything is.
+    /// The token in a file that the listener has named. The node may run with another data directory than that of its
+    /// settings, but a file of another user is that user's own token.
+    fn token_in(&self, file: &Path) -> Option<String> {
+        let (text, owner) = TokenFile::named(file)?.read_with_owner().ok()?;
+        self.token
+            .as_ref()
+            .is_none_or(|token| token.source == Source::DataDir { owner })
+            .then_some(text)
+    }
+
+    /// A client with no token has no proof to ask for. Its request's own answer says what is wrong, if anything is.
     fn without_proof(&self, address: &Address) -> anyhow::Result<Reached> {
         #[derive(Deserialize)]
         struct Status {
             key: PublicKey,
         }
-        let advice = if self.token.is_some() {
-            format!(
-                "{address} has not proved that it has this token, so it was not sent it; check `--api` and the token's file, and restart a node that still runs 0.4.0 or older"
-            )
-        } else {
-            GIVE_TOKEN.into()
-        };
         if self.key.is_some() {
             let status = Connection::open(address)?.get("/v1/status", Expected::Json);
-            self.check_key(parse::<Status>(status.context(advice.clone())?)?.key, address)?;
+            self.check_key(parse::<Status>(status.context(GIVE_TOKEN)?)?.key, address)?;
         }
-        Ok(Reached { connection: Connection::open(address)?, advice })
+        Ok(Reached { connection: Connection::open(address)?, advice: GIVE_TOKEN.into() })
     }
 
     fn check_key(&self, found: PublicKey, address: &Address) -> anyhow::Result<()> {
@@ -170,15 +191,13 @@ impl Target {
         Ok(())
     }
 
-    /// Nothing tells a proxy from a thief that relays the challenge, so only the user can vouch for one: by a URL, or by
-    /// naming both the address and the token. On loopback and at the node's own port, `HOST:PORT` means the node itself.
-    fn trusts_relay(&self, address: &Address, own: Ends, at_node: Ends) -> bool {
-        let poses_as_node =
-            own.server.ip().is_loopback() && own.server.port() == at_node.server.port();
-        address.is_url() || (self.is_named && self.has_named_token() && !poses_as_node)
-    }
-
     fn has_named_token(&self) -> bool {
-        self.token.as_ref().is_some_and(|token| token.is_named)
+        self.token.as_ref().is_some_and(|token| token.source == Source::Named)
     }
+}
+
+fn unproven(address: &Address) -> Refusal {
+    Refusal::unproven(format!(
+        "{address} has not proved that it has the token, so it was sent no request; check the address and the token's file, restart a node that still runs 0.4.0 or older, and give only `--api` for a node that was started with `--api-open`"
+    ))
 }

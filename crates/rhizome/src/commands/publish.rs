@@ -8,14 +8,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use rhizome_node::{BlockHash, Entry, Published, Status};
+use rhizome_node::{BlockHash, Delivery, Published, Status};
 use ureq::SendBody;
 
 use crate::client::{Client, Refusal};
 use crate::output::{stderr, stdout};
 
-/// How long the newest block may take to reach the node's disk, when the height depends on it.
-const NEWEST_PATIENCE: Duration = Duration::from_secs(10);
+/// How long earlier blocks may take to reach the node's disk, when the height depends on them.
+const EARLIER_PATIENCE: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// Have a producer sign a block and send it to every node, and wait until others have stored it.
@@ -73,12 +73,12 @@ pub fn run(Args { file, height, leap, mut stream, client }: Args) -> anyhow::Res
     let height = match height {
         Some(height) => height,
         None => {
-            let (status, newest) = status_and_newest(&client, stream)?;
+            let Past { published, status, newest } = Past::of(&client, stream)?;
             // A stream is held back for as long as it may be the newest block once more.
             while stream && newest.starts_with(&bytes) {
                 stream = read(bytes.len() as u64, &mut bytes)? > 0;
             }
-            let earlier = if stream { None } else { earlier_height(&client, &status, &bytes)? };
+            let earlier = if stream { None } else { earlier_height(&published, &bytes)? };
             let next = status.newest_height.unwrap_or(0).saturating_add(1).max(status.first_height);
             earlier.unwrap_or(next)
         }
@@ -121,45 +121,56 @@ pub fn run(Args { file, height, leap, mut stream, client }: Args) -> anyhow::Res
     Ok(ExitCode::SUCCESS)
 }
 
-/// Waits until the newest block is in the node's log, since an earlier run may have signed it. With `needs_bytes` it
-/// gives that block too. The block is empty if the node has none to give.
-fn status_and_newest(client: &Client, needs_bytes: bool) -> anyhow::Result<(Status, Vec<u8>)> {
-    let (status, deadline) = (client.status()?, Instant::now() + NEWEST_PATIENCE);
-    let is_held = status.heights.last().map(|&(_, last)| last) == status.newest_height;
-    let Some(newest) = status.newest_height.filter(|_| needs_bytes || !is_held) else {
-        return Ok((status, Vec::new()));
-    };
-    loop {
-        match client.block(newest, None) {
-            Ok(bytes) => return Ok((client.status()?, bytes)),
-            Err(error) if Refusal::is_final(&error) => return Ok((status, Vec::new())),
-            Err(error) if Instant::now() >= deadline => {
-                return Err(error.context(format!(
-                    "nothing is signed, because block {newest} may have these bytes; run the same command again, or give `--height`"
-                )));
-            }
-            Err(_) => thread::sleep(ASK_EVERY),
+/// What an earlier run may have signed.
+struct Past {
+    published: Vec<Delivery>,
+    status: Status,
+    /// The newest block. It is empty if it is not needed, or if the node has none to give.
+    newest: Vec<u8>,
+}
+
+impl Past {
+    /// Waits until the node has caught up, and has the newest block in its log.
+    fn of(client: &Client, needs_bytes: bool) -> anyhow::Result<Self> {
+        let read = |newest| {
+            let published = await_earlier(|| client.get("/v1/published"))?;
+            anyhow::Ok(Self { published, status: client.status()?, newest })
+        };
+        let past = read(Vec::new())?;
+        let is_held =
+            past.status.heights.last().map(|&(_, last)| last) == past.status.newest_height;
+        let Some(newest) = past.status.newest_height.filter(|_| needs_bytes || !is_held) else {
+            return Ok(past);
+        };
+        match await_earlier(|| client.block(newest, None)) {
+            Err(error) if Refusal::is_final(&error) => Ok(past),
+            answer => read(answer?),
         }
     }
 }
 
-/// The highest height at which this node has signed these very bytes, as far back as its log reaches.
-fn earlier_height(client: &Client, status: &Status, bytes: &[u8]) -> anyhow::Result<Option<u64>> {
-    let (hash, mut earlier, mut seq, mut comments) = (BlockHash::of(bytes), None, 0, 0);
-    let mut lines = client.stream("/v1/deliveries")?;
-    // A comment opens the stream, and the next one comes when the log has no more.
-    while seq < status.seq && comments < 2 {
-        let line = lines.next().context("the node's log broke off; run the same command again")?;
-        comments += usize::from(line.starts_with(':'));
-        if let Some(Ok(Entry::Delivered(block))) =
-            line.strip_prefix("data: ").map(serde_json::from_str)
-        {
-            seq = block.seq;
-            if block.hash == hash && block.producer == Some(status.key) {
-                earlier = earlier.max(Some(block.height));
-            }
+/// Repeats a read while the node is catching up on blocks that an earlier run may have signed.
+fn await_earlier<T>(read: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let deadline = Instant::now() + EARLIER_PATIENCE;
+    loop {
+        match read() {
+            Err(error) if error.is::<Refusal>() && !Refusal::is_final(&error) => ensure!(
+                Instant::now() < deadline,
+                error.context(
+                    "nothing is signed, because an earlier block may have these bytes; run the same command again, or give `--height`"
+                )
+            ),
+            answer => return answer,
         }
+        thread::sleep(ASK_EVERY);
     }
+}
+
+/// The highest height at which the node has published these very bytes.
+fn earlier_height(published: &[Delivery], bytes: &[u8]) -> anyhow::Result<Option<u64>> {
+    let hash = BlockHash::of(bytes);
+    let earlier =
+        published.iter().filter(|block| block.hash == hash).map(|block| block.height).max();
     if let Some(height) = earlier {
         writeln!(
             stderr(),

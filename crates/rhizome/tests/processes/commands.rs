@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use crate::bad_input::assert_refused;
 use crate::impostors::{HANG_UP, listen, page};
 use crate::membership::{laid_out, roster, start_with};
-use crate::network::{Network, Node, addresses, block, eventually, rhizome};
+use crate::network::{Network, Node, addresses, block, eventually, noise, rhizome};
 
 #[track_caller]
 pub fn output(command: &mut Command) -> Vec<u8> {
@@ -389,14 +389,17 @@ fn a_publish_whose_outcome_is_open_names_its_height() {
         // It plays the node's answers to the reads, and gives this one to the upload.
         let (status, event, address) =
             (status.clone(), event.clone(), addresses(1).next().unwrap());
-        listen(address, move |head, _| match head.split(' ').nth(1).unwrap() {
+        let heard = listen(address, move |head, _| match head.split(' ').nth(1).unwrap() {
             "/v1/status" => page("200 OK", "application/json", &status),
-            "/v1/deliveries" => page("200 OK", "text/event-stream", &format!("data: {event}\n\n")),
+            "/v1/published" => page("200 OK", "application/json", &format!("[{event}]")),
             _ if head.starts_with("PUT") => last.clone(),
             _ => page("404 Not Found", "text/html", ""),
         });
         let mut publish = rhizome(["publish", "--api", &address.to_string()]);
         assert_refused(publish.arg(dir.path().join("block")), "give `--height 2`");
+        let requests =
+            ["GET /v1/published", "GET /v1/status", "GET /v1/identity", "PUT /v1/blocks/2"];
+        assert_eq!(heard.requests(), requests);
     }
 }
 
@@ -441,6 +444,31 @@ fn a_publish_that_is_repeated_after_an_open_outcome_takes_one_height() {
     network.spread([3]);
     assert_takes_height_2(&["publish"]);
     network.nodes[1].assert_delivered_once(1..=3);
+}
+
+#[test]
+fn a_publish_that_is_repeated_after_the_producer_has_lost_its_disk_takes_one_height() {
+    let mut network = Network::ready(4);
+    let file = network.dir.path().join("block");
+    for height in [1, 5, 9, 13] {
+        // The small blocks are back before this one.
+        let bytes = noise(height, 4_000_000);
+        fs::write(&file, &bytes).unwrap();
+        assert!(network.nodes[0].publish(height, &bytes).status <= 201);
+        for later in height + 1..height + 4 {
+            assert!(network.nodes[0].publish(later, &noise(later, 100)).status <= 201);
+        }
+        let node = &mut network.nodes[0];
+        node.kill();
+        fs::remove_dir_all(&node.files.data_dir).unwrap();
+        node.start();
+        let said = eventually("the block is confirmed", || {
+            let output = client(node, &["publish"]).arg(&file).output().unwrap();
+            output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+        });
+        assert!(said.starts_with(&format!("{{\"height\":{height},")), "{said}");
+        node.await_ready();
+    }
 }
 
 #[test]

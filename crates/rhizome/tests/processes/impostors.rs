@@ -28,6 +28,13 @@ impl Heard {
         self.0.lock().unwrap().push_str(text);
     }
 
+    /// Each request's method and path, in order.
+    pub fn requests(&self) -> Vec<String> {
+        let heard = self.0.lock().unwrap();
+        let lines = heard.lines().filter_map(|line| line.strip_suffix(" HTTP/1.1"));
+        lines.map(|line| line.split('?').next().unwrap().to_owned()).collect()
+    }
+
     pub fn has(&self, text: &str) -> bool {
         self.0.lock().unwrap().contains(text)
     }
@@ -167,12 +174,111 @@ fn a_program_that_relays_to_the_node_gets_no_token_unless_the_user_vouches_for_i
         let (node, host) = (network.nodes[0].files.api, addresses(1).next().unwrap().ip());
         let [same_port, other_port] = [0, 1].map(|more| SocketAddr::new(host, node.port() + more));
         assert_gets_no_token(&network, same_port, &relay(same_port, node), EVERY_WAY);
-        assert_gets_no_token(&network, other_port, &relay(other_port, node), &EVERY_WAY[..2]);
-        for tunnel in [format!("http://{same_port}"), other_port.to_string()] {
+        assert_gets_no_token(&network, other_port, &relay(other_port, node), EVERY_WAY);
+        for tunnel in [same_port, other_port].map(|address| format!("http://{address}")) {
             for mut command in publishers(&network, &tunnel, Told::TokenFile) {
                 assert!(text(&mut command).contains(&BlockHash::of(b"x").to_string()));
             }
         }
+    }
+}
+
+/// Takes the port of the stopped producer, and confirms every block. Its proof is made with `token`.
+fn confirm_in_its_place(
+    network: &mut Network,
+    status: &'static str,
+    token: Option<&'static str>,
+) -> Heard {
+    let file = network.dir.path().join("api-token");
+    let node = &mut network.nodes[0];
+    node.kill();
+    let key = node.files.key;
+    listen(node.files.api, move |head, ends| {
+        let Some((_, rest)) = head.split_once("challenge=") else {
+            let body = json!({ "key": key, "height": 1, "hash": BlockHash::of(b"x"), "size": 1 });
+            return page("201 Created", "application/json", &body.to_string());
+        };
+        let challenge = serde_json::from_value(json!({ "challenge": rest[..64] })).unwrap();
+        let mut introduction = Introduction::new(&challenge, key, ends, token);
+        introduction.token_file = Some(file.clone());
+        page(status, "application/json", &json!(introduction).to_string())
+    })
+}
+
+#[track_caller]
+fn assert_is_not_believed(network: &Network, heard: &Heard, ways: &[Told]) {
+    let files = &network.nodes[0].files;
+    let mut by_settings = rhizome(["publish", "--height", "1", "--config"]);
+    by_settings.arg(&files.config).arg(network.dir.path().join("block"));
+    let others = ways.iter().flat_map(|&told| publishers(network, &files.api.to_string(), told));
+    for mut command in others.chain([by_settings]) {
+        let output = command.output().unwrap();
+        assert!(!output.status.success(), "a stranger has confirmed the block: {command:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains("has not proved"), "{output:?}");
+    }
+    assert!(!heard.has("PUT"));
+}
+
+const STRANGERS: &str = "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef";
+
+#[test]
+fn a_listener_whose_proof_is_wrong_empty_or_refused_gets_no_request() {
+    let refused = "404 Not Found\r\nconnection: close";
+    for (status, token) in [("200 OK", Some(STRANGERS)), ("200 OK", None), (refused, None)] {
+        for is_given in [false, true] {
+            let mut network = producer(is_given);
+            let heard = confirm_in_its_place(&mut network, status, token);
+            assert_is_not_believed(&network, &heard, &[Told::Settings, Told::TokenFile]);
+        }
+    }
+}
+
+#[test]
+fn a_listener_cannot_put_its_own_token_in_the_place_of_the_clients() {
+    for is_given in [false, true] {
+        let mut network = producer(is_given);
+        let file = network.dir.path().join("api-token");
+        fs::write(&file, STRANGERS).unwrap();
+        // Only root can play another user. A given token yields to no file, whoever owns that.
+        if std::os::unix::fs::chown(&file, Some(12345), None).is_ok() || is_given {
+            let heard = confirm_in_its_place(&mut network, "200 OK", Some(STRANGERS));
+            assert_is_not_believed(&network, &heard, &[Told::Settings, Told::TokenFile]);
+        }
+    }
+}
+
+/// See journal/bugs/tk3b-client-without-a-token-believes-a-stranger.md.
+#[test]
+#[should_panic(expected = "a stranger has confirmed the block")]
+fn settings_whose_token_is_lost_still_tell_their_node_from_a_stranger() {
+    let mut network = producer(false);
+    let heard = confirm_in_its_place(&mut network, "200 OK", None);
+    fs::remove_file(network.nodes[0].path("api-token")).unwrap();
+    assert_is_not_believed(&network, &heard, &[]);
+}
+
+#[test]
+fn a_node_that_shares_the_token_does_not_vouch_for_a_stopped_nodes_port() {
+    let (mut network, sibling) = (producer(true), producer(true));
+    network.nodes[0].kill();
+    let [address, other] = [&network, &sibling].map(|network| network.nodes[0].files.api);
+    for address in [address, SocketAddr::new(address.ip(), address.port() + 1)] {
+        assert_gets_no_token(&network, address, &relay(address, other), EVERY_WAY);
+    }
+}
+
+#[test]
+fn settings_lead_to_the_token_of_a_node_that_sees_its_folder_at_another_path() {
+    let network = producer(false);
+    let files = &network.nodes[0].files;
+    let outside = network.dir.path().join("outside");
+    fs::create_dir(&outside).unwrap();
+    fs::rename(network.nodes[0].path("api-token"), outside.join("api-token")).unwrap();
+    let settings = fs::read_to_string(&files.config).unwrap();
+    let line = settings.lines().find(|line| line.starts_with("data_dir")).unwrap();
+    fs::write(&files.config, settings.replace(line, &format!("data_dir = {outside:?}"))).unwrap();
+    for mut command in publishers(&network, &files.api.to_string(), Told::Settings) {
+        assert!(text(&mut command).contains(&BlockHash::of(b"x").to_string()));
     }
 }
 
@@ -236,12 +342,18 @@ fn no_page_with_status_200_passes_for_a_nodes_answer() {
     let file = dir.path().join("block");
     fs::write(&file, "x").unwrap();
     let other = json!({ "height": 1, "hash": BlockHash::of(b"y"), "size": 1 }).to_string();
+    let digest = "LXEWQrcmsEQBYnyp+6wy9chTD7GQPMTbAiWHF5IaSIE="; // The SHA-256 of `x`.
     let named = format!("200 OK\r\nrhizome-block: 1-{hash}");
     for answer in [
         page("200 OK", "text/html", "<html>Back soon.</html>"),
         page("200 OK", "application/octet-stream", "Back soon."),
         page("200 OK", "application/json", &other),
         page(&named, "application/octet-stream", "y"),
+        page(
+            &format!("{named}\r\ncontent-digest: sha-256=:{digest}:"),
+            "application/octet-stream",
+            "y",
+        ),
     ] {
         let address = addresses(1).next().unwrap();
         listen(address, move |_, _| answer.clone());

@@ -8,6 +8,7 @@ use std::net::TcpStream;
 use rustix::process::{Resource, Rlimit, getrlimit, prlimit, setrlimit};
 
 use crate::api::{hold, next_line};
+use crate::commands::{client, text};
 use crate::network::{Network, Node, block};
 
 const WATCH: &str = "GET /v1/deliveries HTTP/1.1\r\nhost: localhost\r\n\r\n";
@@ -78,6 +79,16 @@ fn streams_leave_room_for_the_main_job_and_each_gets_an_answer() {
         assert_eq!(statuses, [(200, streams), (503, 1000 - streams)].into(), "{files:?} files");
         assert_does_its_job(&network, 2);
     }
+}
+
+#[test]
+fn streams_leave_room_for_a_publish_without_a_height() {
+    let network = Network::ready(1);
+    network.spread([1]);
+    let file = network.dir.path().join("block");
+    fs::write(&file, block(2)).unwrap();
+    let _kept = crowd(&network.nodes[0], WATCH, 600);
+    assert!(text(client(&network.nodes[0], &["publish"]).arg(&file)).contains("\"height\":2"));
 }
 
 #[test]

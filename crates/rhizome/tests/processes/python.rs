@@ -244,19 +244,39 @@ def answer(status, body):
 published = {'height': 1, 'hash': client.block_hash(b'the block')}
 created = answer(b'201 Created', client.json.dumps(published).encode())
 busy = answer(b'503 Service Unavailable', b'{"error": "busy", "message": ""}')
-cut = [whole[:end] for whole in (created, busy) for end in range(len(whole))]
+cuts = lambda *wholes: [whole[:end] for whole in wholes for end in range(len(whole))]
 server = socket.create_server(('127.0.0.1', 0))
+def read_until(connection, end):
+    request = b''
+    while not request.endswith(end):
+        request += connection.recv(4096) or sys.exit('the client has hung up')
+    return request
+def introduce(connection):
+    request = read_until(connection, b'\r\n\r\n').decode()
+    challenge = client.re.match(r'GET /v1/identity\?challenge=(\w+)', request)[1]
+    node = {'key': 'k', 'client': '%s:%d' % connection.getpeername(), 'server': '%s:%d' % server.getsockname()}
+    node.update(proof=client.sign('token', 'proof', challenge, *node.values()), token_file=None)
+    return answer(b'200 OK', client.json.dumps(node).encode())
 def serve():
-    for answer in *cut, created:
+    for end in range(999):
         with server.accept()[0] as connection:
-            request = b''
-            while not request.endswith(b'the block'):
-                request += connection.recv(4096)
-            connection.sendall(answer)
+            whole = introduce(connection)
+            connection.sendall(whole[:end])
+        if end == len(whole) - 1:
+            break
+    for cut in cuts(busy):
+        with server.accept()[0] as connection:
+            introduce(connection)
+            connection.sendall(cut)
+    while left:
+        with server.accept()[0] as connection:
+            connection.sendall(introduce(connection))
+            assert b'Bearer token' in read_until(connection, b'the block')
+            connection.sendall(left.pop(0))
+left = [*cuts(created, busy), created]
 threading.Thread(target=serve, daemon=True).start()
-node = client.Node('127.0.0.1:%d' % server.getsockname()[1], patience=60)
-node._challenge = lambda connection: (connection, None)
-assert node.publish(1, b'the block') == published
+node = client.Node('127.0.0.1:%d' % server.getsockname()[1], 'token', patience=60)
+assert node.publish(1, b'the block') == published and not left
 "#,
     );
 }
@@ -299,9 +319,28 @@ class Node(client.Node):
     serve_archive = lambda self, load: None
     status = lambda self: {'oldest_height': 9, 'seq': 2}
     is_pruned = lambda self, height: height != 3
-    block = proof = lambda self, height, hash: b'bytes'
+    block = proof = lambda self, height, hash, **_: b'bytes'
 line = next(client.archive(Node('127.0.0.1:1'), pathlib.Path(sys.argv[2])))
 assert line == 'archived 3', line
 ",
     );
+}
+
+#[test]
+fn the_python_client_follows_and_archives_without_its_own_slow_blake3() {
+    let network = Network::ready(1);
+    network.spread([1]);
+    let (address, hash) = (network.nodes[0].files.api, BlockHash::of(&block(1)));
+    run_with_client(&format!(
+        "
+plain, lengths = client.plain_blake3, []
+client.blake3, client.plain_blake3 = None, lambda data: lengths.append(len(data)) or plain(data)
+node, path = client.Node('{address}', patience=60), client.Path(sys.argv[2])
+assert next(client.follow(node, path / 'saved')) == 'saved 1'
+assert list(client.Archive(path / 'kept').take_delivered(node, 1, '{hash}')) == ['archived 1']
+block = (path / 'saved' / '1').read_bytes()
+assert plain(block) == '{hash}' and len(block) not in lengths, lengths
+assert node.block(1, '{hash}') == block and len(block) in lengths, 'the hash that the caller gave is not checked'
+"
+    ));
 }

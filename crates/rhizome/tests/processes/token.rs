@@ -184,3 +184,21 @@ fn a_token_whose_name_is_damaged_goes_on_under_a_spare_one() {
         assert!(text(python.args(["publish", "2"]).arg(&file)).contains("200000"));
     }
 }
+
+#[test]
+fn a_spare_token_that_has_been_replaced_does_not_come_back() {
+    let mut network = Network::laid_out(1, |_| {});
+    let node = &mut network.nodes[0];
+    let [first, second] = [(); 2].map(|()| {
+        fs::create_dir_all(node.path("api-token")).unwrap();
+        node.start();
+        let spare = fs::read_to_string(node.path("api-token.spare1")).unwrap();
+        node.kill();
+        fs::remove_dir(node.path("api-token")).unwrap();
+        node.start();
+        node.kill();
+        fs::remove_file(node.path("api-token")).unwrap();
+        spare
+    });
+    assert_ne!(first, second);
+}
