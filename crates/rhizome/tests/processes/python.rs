@@ -344,3 +344,26 @@ assert node.block(1, '{hash}') == block and len(block) in lengths, 'the hash tha
 "
     ));
 }
+
+#[test]
+fn the_python_archive_reports_no_height_as_missed_that_it_goes_on_to_keep() {
+    run_with_client(
+        "
+class Node(client.Node):
+    # While block 1 is fetched, the watermark passes block 2, which the node still serves.
+    seq = 1
+    def deliveries(self, cursor):
+        for height in 1, 2:
+            yield 'delivered', {'height': height, 'hash': 'a' * 64, 'cursor': f'{height}-1'}
+    def block(self, height, hash, **_):
+        self.seq = 3
+        return b'bytes'
+    proof = block
+    serve_archive = is_pruned = lambda self, _: False
+    status = lambda self: {'first_height': 1, 'seq': self.seq}
+    last_pruned = lambda self: self.seq - 1
+lines = list(client.itertools.islice(client.archive(Node('127.0.0.1:1'), client.Path(sys.argv[2])), 2))
+assert lines == ['archived 1', 'archived 2'], lines
+",
+    );
+}
