@@ -32,4 +32,4 @@ In the second it had one neighbour left, which had served twelve. That neighbour
 
 
 **After a broken stream.** In `producer-crash.toml` with 24 nodes and `build_s = 0.15`, one of nine simulated seeds gives one node a thirteenth peer for the second try. The cause was not traced.
-`nor_does_it_on_the_next_seed` in `crates/rhizome-lab/tests/simulator/streams.rs` expects that.
+`nor_does_it_on_the_next_seeds` in `crates/rhizome-lab/tests/simulator/streams.rs` plays seeds until one does. Seed 4 alone used to, and ceased by chance.

@@ -10,8 +10,30 @@ use std::collections::BTreeSet;
 use rhizome_mesh::{Epoch, Genesis, Member, PublicKey, Roster, saved_epoch};
 
 use crate::ConfigError;
-use crate::sans_io::{Knowledge, Past};
-use crate::store::Outline;
+use crate::store::{Ledger, Outline};
+
+/// How far a node's last roster and its epoch can be taken for the network's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Knowledge {
+    /// The node has not caught up since its start. Any number of rosters may have passed it by.
+    Starting,
+    /// It had caught up, but the witnesses do not answer now.
+    OutOfTouch,
+    /// It is up to date, or the operator asks what a node that is would say.
+    Current,
+}
+
+/// What a roster is judged against.
+pub struct Past<'a> {
+    /// The node's last roster, if it has had one.
+    pub last: Option<Outline>,
+    /// Its log.
+    pub ledger: &'a Ledger,
+    /// Its epoch.
+    pub epoch: Option<Epoch>,
+    /// Whether those may be out of date.
+    pub knowledge: Knowledge,
+}
 
 /// A node's epoch, as far as the check needs it.
 #[derive(Clone, Copy)]

@@ -202,6 +202,20 @@ fn an_old_block_that_is_put_again_while_the_quorum_is_away_is_not_refused() {
     assert_eq!(put_again(&mut net, owner, 1), "Ok(())");
 }
 
+/// Its client would otherwise try again for ever.
+#[test]
+fn a_block_that_the_witnesses_decline_is_too_old_once_it_is_left_behind() {
+    let mut net = running(4, roster(members(4, 2), TURNS));
+    let verdict =
+        |header: &Header| if header.height.0 == 1 { Admission::Ignore } else { Admission::Relay };
+    (2..4).for_each(|node| net.mesh(node).set_judge(Arc::new(verdict)));
+    let owner = net.owner(1);
+    crate::chain(&mut net, 1..=2, 50, &[]);
+    assert!(put_again(&mut net, owner, 1).starts_with("Err(Unconfirmed"));
+    crate::chain(&mut net, 3..=71, 50, &[]);
+    assert_eq!(put_again(&mut net, owner, 1), "Err(TooOld)");
+}
+
 #[test]
 fn a_confirmed_block_that_is_put_again_is_confirmed_although_witnesses_have_cancelled_it() {
     let mut net = running(4, roster(members(4, 1), Schedule::Any));

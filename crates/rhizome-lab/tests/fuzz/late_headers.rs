@@ -245,10 +245,9 @@ fn a_producer_whose_roster_has_nodes_to_spare_never_settles_for_one_receipt() {
     assert_eq!((ended.copies, ended.needed), (1, 2));
 }
 
-/// Neighbours may have closed the height, and its client would try again for ever.
 #[test]
-fn a_block_that_is_put_again_and_stays_unconfirmed_is_too_old_once_it_is_left_behind() {
-    use rhizome_node::PublishError::{TooOld, Unconfirmed};
+fn a_block_that_is_left_behind_is_not_too_old_while_the_witnesses_are_silent() {
+    use rhizome_node::PublishError::Unconfirmed;
 
     let mut world = World::<Hollow>::new(6);
     let answer = |world: &mut World<Hollow>| {
@@ -264,7 +263,7 @@ fn a_block_that_is_put_again_and_stays_unconfirmed_is_too_old_once_it_is_left_be
     }
     assert!(matches!(answer(&mut world), Err(Unconfirmed { .. })), "this call signed the block");
     world.confirm(0, 1);
-    assert!(matches!(answer(&mut world), Err(TooOld)));
+    assert!(matches!(answer(&mut world), Err(Unconfirmed { .. })));
 }
 
 /// They finished from each other, and the feedback that said so was lost.

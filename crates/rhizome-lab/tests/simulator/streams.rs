@@ -79,8 +79,10 @@ fn a_second_try_takes_no_thirteenth_peer() {
 /// Open. See `journal/bugs/k09-more-than-twelve-peers.md`. Any other breach still fails this.
 #[test]
 #[should_panic(expected = "the known thirteenth peer")]
-fn nor_does_it_on_the_next_seed() {
-    let breaches = crash_in_mid_stream(4);
-    assert!(breaches.iter().all(|breach| breach.starts_with("neighbours:")), "{breaches:#?}");
-    assert!(breaches.is_empty(), "the known thirteenth peer");
+fn nor_does_it_on_the_next_seeds() {
+    for seed in 4..=40 {
+        let breaches = crash_in_mid_stream(seed);
+        assert!(breaches.iter().all(|breach| breach.starts_with("neighbours:")), "{breaches:#?}");
+        assert!(breaches.is_empty(), "the known thirteenth peer, on seed {seed}");
+    }
 }

@@ -11,10 +11,11 @@ use std::time::Duration;
 pub use self::batches::Batch;
 pub use self::requests::{Note, Priority, Request, Requests, Write};
 pub(crate) use self::rosters::check_none_disowned;
-pub use self::rosters::{Knowledge, Past, check_reload, judge_roster};
+pub use self::rosters::{check_reload, judge_roster};
 pub use self::streams::{Part, StreamCall, Streams};
 pub use crate::chain::{Chain, Confirmation, Records};
 pub use crate::store::{Condition, Fact, Found, Header, Ledger, Outline, Segment};
+pub use crate::succession::{Knowledge, Past};
 
 /// After a start every block is read once, newest first, so that damage is repaired while neighbours
 /// still have the block. At this pace the default window takes under a minute, and a sixtieth of a core.

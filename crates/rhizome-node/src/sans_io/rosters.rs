@@ -1,34 +1,11 @@
 //! Whether a node takes a roster, given what its log and its epoch say. A start, a reload, a `PUT` and `config check`
 //! all ask [`judge_roster`], and differ only in what they know.
 
-use rhizome_mesh::{Backend, Epoch, Height, Mesh, Roster, Time};
+use rhizome_mesh::{Backend, Height, Mesh, Roster, Time};
 
 use crate::ConfigError;
 use crate::store::{Ledger, Outline};
-use crate::succession;
-
-/// How far a node's last roster and its epoch can be taken for the network's.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Knowledge {
-    /// The node has not caught up since its start. Any number of rosters may have passed it by.
-    Starting,
-    /// It had caught up, but the witnesses do not answer now.
-    OutOfTouch,
-    /// It is up to date, or the operator asks what a node that is would say.
-    Current,
-}
-
-/// What a roster is judged against.
-pub struct Past<'a> {
-    /// The node's last roster, if it has had one.
-    pub last: Option<Outline>,
-    /// Its log.
-    pub ledger: &'a Ledger,
-    /// Its epoch.
-    pub epoch: Option<Epoch>,
-    /// Whether those may be out of date.
-    pub knowledge: Knowledge,
-}
+use crate::succession::{self, Knowledge, Past};
 
 /// Refuses a roster that would hide blocks, or whose witnesses could not safely follow those in office.
 pub fn judge_roster(next: &Roster, past: &Past<'_>) -> Result<(), ConfigError> {
