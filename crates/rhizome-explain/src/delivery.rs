@@ -293,11 +293,11 @@ impl Delivery<'_> {
                 Phase::Disk,
                 node,
                 "syncs before sending".into(),
-                own.live.map(|live| live.at),
+                own.live.map(|live| live.whole_at()),
             ));
         }
         if let Some(live) = block.live {
-            let unseen = block.producer.map_or(block.began + live.seeding, |life| life.to);
+            let unseen = block.producer.map_or(block.began + live.seeding_left(), |life| life.to);
             let enough = self.hops.last().map_or(f64::INFINITY, |hop| hop.at);
             let seeded = block.seeded().unwrap_or(unseen).min(enough);
             ends.push((Phase::Uplink, live.producer, "sends the first copy".into(), Some(seeded)));

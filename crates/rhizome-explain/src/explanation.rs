@@ -314,6 +314,10 @@ fn lost_neighbours(Comparison { lives, window, .. }: &Comparison) -> Vec<String>
 fn notes(delivery: &Delivery) -> Vec<String> {
     let Delivery { block, life, stages, .. } = delivery;
     let (mut notes, node) = (block.traces.notes.clone(), life.node);
+    let built_in = block.live.and_then(|live| Some(live.built?.at - live.at));
+    notes.extend(built_in.map(|ms| {
+        format!("The block was streamed for {ms:.0} ms while it was built, which does not count.")
+    }));
     match block.producer.map(|life| &life.blocks[&block.height].refused) {
         Some(Some((count, why))) => notes.push(format!("Calls that the producer refused: {count} ({why}).")),
         Some(None) => {}
@@ -321,6 +325,9 @@ fn notes(delivery: &Delivery) -> Vec<String> {
             "There is no trace of the producer, and the node heard of the block late: the time counts \
              from the earliest that it can have been published."
                 .into(),
+        ),
+        None if built_in.is_some() => notes.push(
+            "There is no trace of the producer: the time counts from the arrival of the last header.".into(),
         ),
         None => notes.push(
             "There is no trace of the producer: the time counts from its first packet, going by the header, \

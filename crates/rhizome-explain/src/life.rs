@@ -54,6 +54,28 @@ pub(crate) struct Live {
     pub bytes: u64,
     pub generations: usize,
     pub seeding: f64,
+    pub built: Option<Built>,
+}
+
+/// The end of a streamed block's building.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Built {
+    /// When the node had the last header.
+    pub at: f64,
+    /// How much of [`Live::seeding`] was over by then.
+    pub seeded: f64,
+}
+
+impl Live {
+    /// When the node began to gather or send under the whole block's header.
+    pub fn whole_at(&self) -> f64 {
+        self.built.map_or(self.at, |built| built.at)
+    }
+
+    /// How long the producer expected to go on sending from then.
+    pub fn seeding_left(&self) -> f64 {
+        self.built.map_or(self.seeding, |built| (self.seeding - built.seeded).max(0.0))
+    }
 }
 
 pub(crate) struct Sample {
@@ -186,6 +208,9 @@ impl Life {
             let before = self.blocks.range(..height).rev().find_map(|(_, stages)| stages.live);
             return Some((before.map_or(self.from, |live| live.at).min(stages.opened()?), true));
         };
+        if let Some(built) = live.built {
+            return Some((built.at, false));
+        }
         // A header does not age while it waits in the socket of a paused process.
         let near = self.samples(None, Window::of_block(height, live.born, live.at)).first();
         let pause =
@@ -238,7 +263,12 @@ impl Stages {
             Stage::Live { producer, bytes, generations, seeding_ms, age_ms } => {
                 let (born, seeding) = (at - f64::from(age_ms), seeding_ms.into());
                 let generations = generations as usize;
-                self.live.get_or_insert(Live { at, born, producer, bytes, generations, seeding });
+                let new = Live { at, born, producer, bytes, generations, seeding, built: None };
+                let live = self.live.get_or_insert(new);
+                if live.producer == producer && live.bytes < bytes {
+                    let built = Some(Built { at, seeded: age_ms.into() });
+                    *live = Live { at: live.at, born: live.born, built, ..new };
+                }
                 return;
             }
             Stage::Fetching => &mut self.fetching,

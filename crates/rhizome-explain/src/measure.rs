@@ -185,7 +185,9 @@ impl Measure {
             Measure::Sync => {
                 let stages = life.blocks.get(&window.height)?;
                 match stages.saving {
-                    Some(saving) => Some(stages.live.map_or(life.to, |live| live.at) - saving),
+                    Some(saving) => {
+                        Some(stages.live.map_or(life.to, |live| live.whole_at()) - saving)
+                    }
                     None => Some(stages.stored.unwrap_or(life.to) - stages.storing?),
                 }
             }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use rhizome_link::{Offer, PeerId};
 use rhizome_overlay::{
-    Identity, MAX_NEIGHBOURS, MemberAddress, OverlayTuning, Pin, Positions, PublicKey, Roster,
-    Standing, SuccessionError,
+    Identity, MAX_NEIGHBOURS, MemberAddress, OverlayTuning, Pin, PublicKey, Roster, Standing,
+    SuccessionError,
 };
 use serde::{Deserialize, Serialize};
 
@@ -118,13 +118,20 @@ impl Default for Tuning {
 }
 
 impl Config {
-    /// The most blocks that a node keeps, unless its host is behind the mesh.
+    /// The most blocks that a node keeps while its host keeps up with the chain.
+    pub fn usual_blocks_kept(&self) -> usize {
+        self.retain_blocks + SPREADING_BLOCKS
+    }
+
+    /// The most blocks that the mesh has a node keep, at one a height. Under any roster a host can give
+    /// positions and then fall behind, and any public member may become a witness.
     pub fn most_blocks_kept(&self) -> usize {
         let producers = self.roster.producers().len();
         let shares = producers * share(self.retain_blocks, producers);
         let unentered = self.retain_blocks + EARLY_BLOCKS + shares;
-        let is_given = self.roster.positions() == Positions::Given;
-        self.retain_blocks + SPREADING_BLOCKS + if is_given { unentered } else { 0 }
+        let is_public = self.roster.standing_of(&self.identity.key()) == Standing::Public;
+        let inherited = if is_public { 2 * self.retain_blocks + EARLY_BLOCKS } else { 0 };
+        self.usual_blocks_kept() + unentered + inherited
     }
 
     /// The room beside a producer's window for its blocks that were never confirmed. All that it can accept during one

@@ -16,7 +16,7 @@ use crate::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 pub const RECORDS_KEPT: u64 = 4096;
 
 /// The most blocks that are kept beside their heights' own. More are handed to the caller alone.
-const MAX_RIVALS: usize = 32;
+pub(super) const MAX_RIVALS: usize = 32;
 
 /// The ledger does not allow this header at its height.
 #[derive(Debug, PartialEq, Eq)]

@@ -96,6 +96,9 @@ use self::reserve::Reserve;
 use self::segments::Segments;
 pub use self::side_files::{EVIDENCE_PER_PRODUCER, Evidence};
 
+/// The most blocks that a store keeps beside the window: rivals, and those that are set aside.
+pub const MAX_EXTRA_BLOCKS: usize = ledger::MAX_RIVALS + set_aside::PLACES;
+
 const BLOCKS: &str = "blocks";
 const EVIDENCE: &str = "evidence";
 /// A draft holds on to its chunks, so this bounds memory if a block is neither finished nor discarded.

@@ -16,7 +16,7 @@ use rhizome_mesh::BlockName;
 use super::lookup::Lookup;
 use super::{BLOCKS, Header, ReadError, Store, rivals};
 
-const PLACES: usize = 16;
+pub(super) const PLACES: usize = 16;
 /// How a file's name ends if most witnesses have stored its block, and otherwise.
 const SPREAD: &str = ".spread";
 const UNCONFIRMED: &str = ".unconfirmed";

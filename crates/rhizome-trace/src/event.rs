@@ -113,7 +113,7 @@ pub enum Stage {
     Saving,
     /// The producer has released this many generations, more parity included.
     Released(u32),
-    /// The node began to gather or send the block live.
+    /// The node began to gather or send the block live. A streamed block has this again for its last header.
     Live {
         /// Who signed it.
         producer: u32,

@@ -148,7 +148,7 @@ impl Snapshot {
         page.counter("equivocations", "Times that a producer was seen to sign two conflicting things.",
             vitals.equivocations)?;
         page.metric("delivery_seconds",
-            "From the producer's first packet until a live block is verified and synced here, estimated from round trips.",
+            "From the producer's first packet until a block is verified and synced here, estimated from round trips. A missed block counts from the live one before it.",
             &vitals.delivery)?;
         page.metric("signing_seconds",
             "From the call to publish until the block is signed and synced, and its first packet can go.",

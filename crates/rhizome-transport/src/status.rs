@@ -74,7 +74,7 @@ pub struct Status {
     /// Which files beside the log and the blocks were damaged at the start, or cannot be written.
     #[serde(default)]
     pub file_errors: Vec<String>,
-    /// How long the node's last 32 live blocks took from their producers to its disk, newest first.
+    /// How long the node's last 32 blocks took from their producers to its disk, newest first.
     pub delivery_ms: Vec<u64>,
     /// Seconds since the node last stored a block, if it has since it started.
     pub last_block_s: Option<u64>,

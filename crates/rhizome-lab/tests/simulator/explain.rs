@@ -136,3 +136,14 @@ fn a_wrong_clock_is_corrected() {
     assert_eq!(corrected.node, right.node);
     assert!((corrected.took_ms - right.took_ms).abs() < 20.0, "{corrected}");
 }
+
+#[test]
+fn a_streamed_block_has_its_whole_size_and_its_building_is_no_delay() {
+    let run = run("build_s = 1.8\nblock_intervals_s = [3.0]");
+    for traces in [run.traces.clone(), vec![run.traces[4].clone()], vec![run.traces[0].clone()]] {
+        let explanation = Traces::new(traces).unwrap().explain(HEIGHT, None).unwrap();
+        assert_eq!(explanation.bytes, Some(8 << 20), "{explanation}");
+        assert!(!explanation.late && !explanation.cannot_tell, "{explanation}");
+        assert!(explanation.notes.iter().any(|note| note.contains("streamed")), "{explanation}");
+    }
+}

@@ -90,6 +90,8 @@ pub(crate) struct Epochs {
     is_active: bool,
     /// This node polls only its pins, so only roll calls tell it of the witnesses.
     is_hidden: bool,
+    /// By its roster this node follows no epoch, once it has handed over its office.
+    is_leaving: bool,
     /// See [`Mesh::set_recalling`](crate::Mesh::set_recalling).
     pub is_recalling: bool,
     /// The roster's wish, and the run of terms that it is for.
@@ -129,6 +131,7 @@ impl Epochs {
             unsaved: None,
             is_active: false,
             is_hidden: false,
+            is_leaving: false,
             is_recalling: false,
             filed: Default::default(),
             wish: Default::default(),
@@ -207,6 +210,10 @@ impl Epochs {
 
     pub fn status(&self) -> Option<EpochStatus> {
         let (epoch, own) = (self.epoch()?, self.post());
+        // Its successors may still copy from it, but it hears too few of them to say who is up.
+        if self.is_leaving && !epoch.witnesses.contains(&self.me) {
+            return None;
+        }
         let post =
             |key: &PublicKey| if *key == self.me { Some(&own) } else { self.roll.present(key) };
         let is_up = |key: &PublicKey| post(key).is_some_and(|post| epoch.is_served_by(post));
@@ -265,9 +272,10 @@ impl Epochs {
         // A node leaves the epochs only by a handover or a refounding, or else both sides could confirm a height.
         let kept = self.record.as_ref().filter(|record| !self.has_ended(record.epoch.number));
         let standing = roster.standing_of(&self.me);
-        let takes_part = standing == Standing::Public
-            || roster.find(&self.me).is_some_and(|me| roster.member(me).producer)
-            || kept.is_some_and(|record| record.phase == Phase::InOffice);
+        self.is_leaving = standing != Standing::Public
+            && !roster.find(&self.me).is_some_and(|me| roster.member(me).producer);
+        let takes_part =
+            !self.is_leaving || kept.is_some_and(|record| record.phase == Phase::InOffice);
         self.is_active =
             self.origin != Origin::Memory && takes_part && (roster.has_epochs() || kept.is_some());
         self.is_hidden = standing != Standing::Public;

@@ -368,6 +368,11 @@ impl<B: Backend> Mesh<B> {
         })
     }
 
+    /// Whether the block that is listed at a height has been delivered, although its file may be lost since.
+    pub fn has_delivered(&self, height: Height) -> bool {
+        self.table.listed(height).is_some_and(|entry| entry.is_delivered)
+    }
+
     /// How long ago its producer began to send a block that is in memory, going by the ages and
     /// round trips that neighbours reported. `None` for a block that was fetched later.
     pub fn age(&self, now: Time, height: Height) -> Option<Duration> {

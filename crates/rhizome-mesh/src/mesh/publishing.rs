@@ -92,7 +92,7 @@ impl<B: Backend> Mesh<B> {
             .map(drop)
     }
 
-    /// The highest height up to this one that is listed, reached or being signed, or 0.
+    /// The highest height up to this one that is listed, reached or being signed, or else the one below the chain's first.
     pub fn step_from(&self, height: Height) -> Height {
         self.producer.step_from(&self.table, height)
     }

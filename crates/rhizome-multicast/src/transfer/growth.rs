@@ -30,6 +30,9 @@ impl<B: Backend> Transfer<B> {
             .feedback()
             .hurry_all(now, if self.assembly.is_own() { Repeats::Twice } else { Repeats::None });
         self.subscribe(now, first, around);
+        if let Some(born) = self.assembly.born().filter(|_| !self.assembly.is_growing()) {
+            self.trace_live(now, born, around);
+        }
     }
 
     /// At the producer of a stream that has its last header, sends so many `parity` generations even if no stripe fails.

@@ -272,6 +272,16 @@ impl<B: Backend> Transfer<B> {
     pub fn go_live(&mut self, now: Time, born: Time, is_new: bool, around: &Neighbourhood) {
         self.assembly.set_born(now, born);
         self.availability.forget_answers();
+        self.trace_live(now, born, around);
+        self.choose_peers(now, around);
+        let is_settled = |slot| around.neighbours.get(slot).is_some_and(|to| to.is_settled(born));
+        let expecting = self.peers().iter().filter(|&slot| is_new && is_settled(slot));
+        self.availability.set_expecting(expecting.collect());
+        self.download.feedback().hurry_all(now, Repeats::Twice);
+        self.subscribe(now, 0, around);
+    }
+
+    fn trace_live(&self, now: Time, born: Time, around: &Neighbourhood) {
         let (block, view) = (&self.assembly, self.view(now, around));
         let live = trace::Stage::Live {
             producer: block.producer().0,
@@ -281,12 +291,6 @@ impl<B: Backend> Transfer<B> {
             age_ms: (now - born).as_millis() as u32,
         };
         around.trace.stage(now, block.id().height.0, live);
-        self.choose_peers(now, around);
-        let is_settled = |slot| around.neighbours.get(slot).is_some_and(|to| to.is_settled(born));
-        let expecting = self.peers().iter().filter(|&slot| is_new && is_settled(slot));
-        self.availability.set_expecting(expecting.collect());
-        self.download.feedback().hurry_all(now, Repeats::Twice);
-        self.subscribe(now, 0, around);
     }
 
     /// Applies this node's subscriptions and its peers' to the generations from `first` on.

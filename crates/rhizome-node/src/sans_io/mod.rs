@@ -14,7 +14,9 @@ pub(crate) use self::rosters::check_none_disowned;
 pub use self::rosters::{check_reload, judge_roster};
 pub use self::streams::{Part, StreamCall, Streams};
 pub use crate::chain::{Chain, Confirmation, Records};
-pub use crate::store::{Condition, Fact, Found, Header, Ledger, Outline, Segment};
+pub use crate::store::{
+    Condition, Fact, Found, Header, Ledger, MAX_EXTRA_BLOCKS, Outline, Segment,
+};
 pub use crate::succession::{Knowledge, Past};
 
 /// After a start every block is read once, newest first, so that damage is repaired while neighbours

@@ -122,7 +122,11 @@ impl<R> Dispatcher<R> {
         height: Height,
         stored: bool,
     ) {
-        if stored {
+        // The repair of a lost file is no delivery.
+        if stored && !mesh.has_delivered(height) {
+            if !mesh.has_caught_up() {
+                self.vitals.note_catching_up(now, height);
+            }
             self.vitals.note_stored(now, height, mesh.age(now, height));
         }
         mesh.handle_stored(now, height, stored);
@@ -134,6 +138,9 @@ impl<R> Dispatcher<R> {
         env.mesh().set_heavy_load(self.has_heavy_load());
         env.handle_timeout(now);
         self.vitals.note_turn(now);
+        if !env.mesh().has_caught_up() {
+            self.vitals.note_catching_up(now, Height::ZERO);
+        }
         self.vitals.note_foreign_headers(now, env.mesh().counters().foreign_headers);
         if self.has_heavy_load() {
             // The workers must not idle while this thread sends.

@@ -1,6 +1,6 @@
 //! What the packet thread measures about its own node.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use prometheus_client::metrics::histogram::Histogram;
@@ -8,8 +8,10 @@ use rhizome_link::Time;
 use rhizome_mesh::Height;
 use rhizome_mesh::time::ON_TIME;
 
-/// How many live blocks the status looks back over: about a minute's.
+/// How many blocks the status looks back over: about a minute's.
 const RECENT_BLOCKS: usize = 32;
+/// How many outages the node can date.
+const MAX_RUNS: usize = 256;
 /// Closest around the deadline. Nothing may take over 6 s.
 const BUCKETS_S: [f64; 14] =
     [0.01, 0.025, 0.05, 0.1, 0.2, 0.4, 0.6, 0.8, 1.0, 1.25, 1.5, 2.0, 3.0, 6.0];
@@ -17,7 +19,7 @@ const BUCKETS_S: [f64; 14] =
 /// What the packet thread measures about its own node.
 #[derive(Clone, Debug)]
 pub struct Vitals {
-    /// From the producer's first packet until the block is synced here, for live blocks.
+    /// From the producer's first packet until the block is synced here. Blocks from before the start are left out.
     pub delivery: Histogram,
     /// The same, for the newest few.
     pub recent: VecDeque<Duration>,
@@ -30,6 +32,10 @@ pub struct Vitals {
     /// The last turn of the packet thread, and the longest gap between two since a block was stored.
     last_turn: Option<Time>,
     longest_gap: Duration,
+    /// The highest block that the node had before it caught up after its start, and when that was.
+    caught_up: (Height, Time),
+    /// When the last block of each run of live ones was sent.
+    live_runs: BTreeMap<Height, Time>,
     /// A height whose trace should be saved.
     pub(super) late: Option<Height>,
     /// Pairs of conflicting things that a producer signed.
@@ -47,6 +53,8 @@ impl Default for Vitals {
             signing: Histogram::new(BUCKETS_S),
             refused_height: None,
             last_stored: None,
+            caught_up: (Height::ZERO, Time::ZERO),
+            live_runs: BTreeMap::new(),
             late: None,
             last_turn: None,
             longest_gap: Duration::ZERO,
@@ -66,10 +74,29 @@ impl Vitals {
             self.late = Some(height);
         }
         if let Some(age) = age {
+            self.live_runs.remove(&height.below());
+            self.live_runs.insert(height, now - age);
+            if self.live_runs.len() > MAX_RUNS {
+                self.live_runs.pop_first();
+            }
+        }
+        if let Some(age) = age.or_else(|| self.missed_for(now, height)) {
             self.delivery.observe(age.as_secs_f64());
             self.recent.truncate(RECENT_BLOCKS - 1);
             self.recent.push_front(age);
         }
+    }
+
+    /// The node has this height, and has yet to catch up after its start.
+    pub(super) fn note_catching_up(&mut self, now: Time, height: Height) {
+        self.caught_up = (height.max(self.caught_up.0), now);
+    }
+
+    /// A block that comes by catch-up has no age, so its time counts from the live block before it.
+    fn missed_for(&self, now: Time, height: Height) -> Option<Duration> {
+        let (highest, since) = self.caught_up;
+        let before = self.live_runs.range(..height).next_back();
+        (height > highest).then(|| now - before.map_or(since, |(_, &sent)| sent))
     }
 
     pub(super) fn note_turn(&mut self, now: Time) {
@@ -81,5 +108,34 @@ impl Vitals {
         if std::mem::replace(&mut self.foreign_headers, total) != total {
             self.last_foreign_header = Some(now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(seconds: u64) -> Time {
+        Time::ZERO + Duration::from_secs(seconds)
+    }
+
+    #[test]
+    fn a_missed_block_counts_from_the_last_live_one_below_it() {
+        let mut vitals = Vitals::default();
+        let live = Some(Duration::from_secs(1));
+        for (second, height, age) in [(2, 1, live), (12, 4, live), (13, 3, None), (14, 2, None)] {
+            vitals.note_stored(at(second), Height(height), age);
+        }
+        assert_eq!(vitals.recent, [13, 12, 1, 1].map(Duration::from_secs));
+    }
+
+    #[test]
+    fn blocks_from_before_the_start_do_not_count() {
+        let mut vitals = Vitals::default();
+        vitals.note_catching_up(at(5), Height(100));
+        for (second, height) in [(5, 100), (8, 3), (15, 101)] {
+            vitals.note_stored(at(second), Height(height), None);
+        }
+        assert_eq!(vitals.recent, [Duration::from_secs(10)]);
     }
 }

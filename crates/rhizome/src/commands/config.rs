@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::ExitCode;
 
 use rhizome_mesh::{Offer, WithoutPosition};
+use rhizome_node::sans_io::MAX_EXTRA_BLOCKS;
 use rhizome_node::{
     Config, OpenError, RosterSource, Settings, SmallBuffers, Standing, StartError,
     UnreachableMembers,
@@ -82,11 +83,16 @@ pub fn run(Args { action: Action::Check { options, disown } }: Args) -> anyhow::
         }
         Err(error) => return Err(StartError::DataDir(config.data_dir, error).into()),
     }
-    let disk_mib =
-        (config.for_transport().for_mesh().most_blocks_kept() * roster.max_block_size()) >> 20;
-    writeln!(stdout(), "# Blocks of the largest size would take {disk_mib} MiB of disk.")?;
+    let mesh = config.for_transport().for_mesh();
+    let [most, usual] = [mesh.most_blocks_kept() + MAX_EXTRA_BLOCKS, mesh.usual_blocks_kept()]
+        .map(|blocks| (blocks * roster.max_block_size()) >> 20);
+    writeln!(stdout(), "# Blocks of the largest size would take {most} MiB of disk at most.")?;
+    writeln!(
+        stdout(),
+        "# While the client keeps up and no height is disputed, they take {usual} MiB."
+    )?;
     if is_producer {
-        let mib = config.for_transport().for_mesh().most_bytes_abandoned() >> 20;
+        let mib = mesh.most_bytes_abandoned() >> 20;
         writeln!(stdout(), "# Its own blocks that are never confirmed may take {mib} MiB more.")?;
     }
     let effective = Settings {
