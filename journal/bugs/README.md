@@ -4,18 +4,49 @@ One file for each bug that was found in `767bc62` or since: how it showed, its c
 
 ## Known issues
 
-These are the open and partly fixed bugs, worst first. None loses a block or denies a confirmed one.
+These are the open and partly fixed bugs, worst first.
+
+### Lost blocks and heights
+
+| What you see | What to do |
+|---|---|
+| With a window of 256 or more, [a follower that was away for most of it](st2-returning-follower-loses-blocks.md) gets a `gap` for scattered blocks. | Make `retain_blocks` twice the longest absence, at the pins too. |
+| If a trusted producer [signs a whole window of wrong, far heights](b1-window-of-far-heights-ends-the-chain.md), nodes without a position prune the confirmed blocks, and no key can go on at the true height. | Set `positions = "given"`, or a clock. |
+| A sole producer's block that skips up to 2^20 heights [uses them up, even once it is disowned](z4-disowned-block-keeps-the-heights-below-it.md). | Go on above that block. `positions = "given"` prevents it. |
 
 ### Wrong answers
 
 | What you see | What to do |
 |---|---|
+| In a roster of three, [two processes with one key can both get a 201](b23-twins-both-get-201.md) for one height. | Start a standby only once the first process is certainly gone, or have four witnesses. |
+| After a broken stream and a lost disk, [a producer can sign against its own beginning](b15-wiped-producer-contradicts-its-stream.md). Readers get `withdrawn`, and others may keep evidence. | Begin the second try with all that you sent, or skip the height. |
+| A follower that was away during a dispute [may deliver the loser and never say `disputed`](g10-returning-follower-is-told-of-no-dispute.md), if all its pins delivered that. | Compare each hash with your chain's, and fetch by hash. |
+| If a block's write fails while a later `PUT` is open, [the failed height gets 409](b53-later-block-closes-a-failed-height.md) when you try again. | Put a block only once the one before has its answer. |
+| [A confirmed block that is put again gets no 200](b32-old-confirmed-block-is-refused.md) if the witnesses have pruned it and its producer has not. | Give the producer no longer window than the witnesses. |
+| [A hidden member says "ready and healthy"](op8-hidden-member-is-healthy-too-soon.md) while a change of validators still waits. | Ask a public member before you stop the leavers. |
 | After a producer has lost its disk, [a height that had no 201 can get a second block](p01-unconfirmed-height-signed-again.md). At most one is confirmed, and nodes say `disputed`. | Put the same bytes until you have a 201 or a 409. |
+
+### Stalls
+
+| What you see | What to do |
+|---|---|
+| After a power loss [a producer stays `busy`](sd1-power-loss-keeps-a-producer-busy.md) while one witness is down and another has a shorter window. | Bring the witness back. Give all the same window. |
+| With one public member, [no node is ready after most of its pins have restarted](rc5-hub-is-never-ready-after-a-restart.md). | Restart the public member. |
+| Where terms have different witnesses, [a node with an empty disk never catches up](ld9-empty-node-asks-the-first-terms-witnesses.md) if the first term's are down, or it was the only one. | List the same witnesses for all terms. |
+| If stakes change every few seconds, [no handover may follow for a minute or more](ld10-steady-changes-of-stake-stop-handovers.md). The old stakes go on confirming. | Wait for each change to take office. |
+| [A witness with over two thirds of the stake that loses its disk](g6-large-witness-never-returns.md) never takes office again, and nothing is confirmed. | Refound. |
+| [Two of three witnesses stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md), until the third is back. | Have four witnesses. |
+| If several producers may sign any height, [two of three witnesses confirm nothing](ld12-two-of-three-confirm-nothing-under-any.md), although `status` says that two suffice. | Have four witnesses, or take turns. |
 
 ### Blocks that do not come, or come slowly
 
 | What you see | What to do |
 |---|---|
+| At a node that is no witness, [the lost file of a second block at a height](sd6-lost-file-of-a-rival-is-never-fetched.md) is not fetched again. | Fetch it by hash. |
+| [A lost file stays `fetching`](op4-block-signed-again-is-never-repaired.md) if the producer signed that block again after it had lost its disk. | Read it by hash. |
+| A node that keeps 32 rivals and [fetches another loser by hash](ld11-33rd-rival-cancels-the-confirmed-block.md) never delivers the confirmed block there, and is unready for 64 blocks. | Fetch fewer than 32 refused blocks in a window. |
+| [A follower stays unready](b54-follower-stays-unready.md) if its pins keep fewer than 64 blocks, or have all cancelled a confirmed one. | Give the pins the follower's window, and pin several. |
+| `by-hash`: [a block never comes through a relay](cl1-slow-block-never-comes-through-a-relay.md) whose line needs over 6.6 s for it. | Ask at that relay, or pin a node that holds the block. |
 | Above about ten blocks a second, [a far node that was away for nearly the whole window](v05-fast-chain-outruns-catch-up.md) gets a `gap` for the oldest blocks. | Raise `retain_blocks` by the blocks of 3 s. |
 | On a line of several Gbit/s, [a node with too little CPU for the load](fast-line-outruns-a-slow-node.md) may lack a block until the load ends, or until the window has passed it. | Give it four cores, and raise `retain_blocks`. |
 | Behind a single sentry, [8 MiB blocks can be late](lone-sentry-falls-behind.md), mostly if they come more often than every 2 s. | Give a hidden producer more sentries. |
@@ -36,6 +67,11 @@ These are the open and partly fixed bugs, worst first. None loses a block or den
 
 | What you see | What to do |
 |---|---|
+| A near hostile member [can keep a block that is fetched by hash from being delivered](co6-false-offer-keeps-a-block-undelivered.md), and have `/proof` give its own header. The bytes are right. | Keep the answer's bytes, and check who has signed a proof. |
+| Under `schedule = "any"`, [another producer's block at a height hides a double signature](g9-third-block-hides-the-evidence.md) there. | Let producers take turns, or compare the blocks' proofs yourself. |
+| [Evidence from a stream is never listed](pb3-evidence-from-a-stream-is-never-listed.md), and eight such cases keep out all others against that producer. | Watch `rhizome_equivocations_total`, and move the files out of `evidence/`. |
+| [Evidence can be lost without a word](ld17-evidence-is-lost-after-disputed.md), in a power loss just after `disputed`, or to a damaged file. | Ask several nodes for it, and keep a copy. |
+| A third of the members, even with no stake, [can keep a new network from starting](co10-members-without-stake-stop-a-founding.md). | Found it without them, and admit them later. |
 | `cut-off`: [bad pieces that are never used can go unseen](m11-bad-pieces-go-unseen.md), and [a crash can give a polluter another batch](crash-before-a-ban-is-synced.md). | Nothing. None is used or passed on. |
 | A member beside the producer that sends undecodable pieces, or several that lie about everything, [add about 200 ms to the p99](attackers-cost-over-a-quarter.md). | Nothing. Blocks stay on time. |
 | `on-time`, `isolated`: if all expected producers relay nothing, [an unexpected one's blocks can be late](borrowed-trees-beside-sinkholes-are-late.md). | Tell the nodes of the coming producers. |

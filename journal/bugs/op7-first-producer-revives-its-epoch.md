@@ -11,4 +11,4 @@ Two more empty nodes followed it. All three then denied confirmed blocks, and he
 
 **Test.** `the_only_witness_of_an_ended_term_does_not_serve_again_from_an_empty_or_old_disk` in `crates/rhizome-lab/tests/control_plane/foundings.rs`.
 
-**Still open.** It does not find the present epoch, and stays unready. List the `witnesses` in such a roster.
+**Still open.** It does not find the present epoch, and [stays unready](ld9-empty-node-asks-the-first-terms-witnesses.md). List the `witnesses` in such a roster.

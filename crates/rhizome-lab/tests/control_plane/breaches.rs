@@ -489,3 +489,23 @@ fn a_handover_ends_although_a_liar_has_filled_each_witness_with_other_early_bloc
     net.run(30_000);
     assert_eq!(put(&mut net, 0, 2), Ok(()), "{}", posts(&mut net, 0..3));
 }
+
+/// Open: see `journal/bugs/ld10-steady-changes-of-stake-stop-handovers.md`.
+#[test]
+#[should_panic = "no epoch has begun for 40 s"]
+fn handovers_go_on_while_hosts_load_a_new_roster_in_turn_every_2_s() {
+    let mut net = running(7, restaked(7, 0));
+    let mut numbers = Vec::new();
+    for version in 1..=60 {
+        let next = restaked(7, version);
+        for node in 0..7 {
+            let now = net.now;
+            net.mesh(node).set_roster(now, &next).unwrap();
+            net.run(200);
+        }
+        net.run(600);
+        numbers.push(crate::epochs::number(&mut net, 0).expect("an epoch"));
+    }
+    let longest = numbers.chunk_by(|one, next| one == next).map(<[_]>::len).max();
+    assert!(longest < Some(20), "no epoch has begun for 40 s: {numbers:?}");
+}

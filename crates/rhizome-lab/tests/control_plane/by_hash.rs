@@ -3,7 +3,9 @@
 use std::num::NonZeroU64;
 
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{BlockHash, BlockName, Height, MemberAddress, NoBlock, Schedule, SignedHeader};
+use rhizome_mesh::{
+    BlockHash, BlockName, Height, Member, MemberAddress, NoBlock, Schedule, SignedHeader,
+};
 
 use crate::chain;
 use crate::net::{Net, TURNS, bytes, members, pin, roster};
@@ -517,4 +519,64 @@ fn a_stored_block_that_is_cancelled_and_then_fetched_is_offered_and_confirmed_ag
     net.run(10_000);
     assert_eq!(net.undelivered(4, [1]), 0);
     assert!(net.confirm(0, 1).is_safe());
+}
+
+/// Node 4 is nearest, and only its own roster makes it a producer.
+/// Open: see `journal/bugs/co6-false-offer-keeps-a-block-undelivered.md`.
+#[test]
+#[should_panic = "the fetched block is not delivered"]
+fn a_cancelled_block_is_delivered_by_hash_although_a_liar_offers_it_under_another_header() {
+    let mut all = members(5, 1);
+    all[4].stake = 0;
+    let mut net = Net::new(5, roster(all, Schedule::Any));
+    (0..3).for_each(|node| net.nodes[node].delay_ms = 100);
+    let mut own = members(5, 0);
+    own[4] = Member { stake: 100, ..members(5, 5).remove(4) };
+    (net.nodes[4].config.roster, net.nodes[4].side) = (roster(own, Schedule::Any).into(), 1);
+    net.nodes[4].quorum = Some(0);
+    net.start_all();
+    let (now, name) = (net.now, net.dud(0, 1, 0).name());
+    net.mesh(3).cancel(now, name);
+    assert_eq!(net.mesh(4).publish(now, Height(1), bytes(1, 1000, 0)), Ok(()));
+    assert_eq!(crate::epochs::put(&mut net, 0, 1), Ok(()));
+    net.run(10_000);
+    assert_eq!(net.nodes[4].disk.blocks[&1].name(), name);
+    net.nodes[4].side = 0;
+    net.run(15_000);
+    assert!(net.neighbours(3).contains(&4) && net.undelivered(3, [1]) == 1);
+    assert_eq!(answer(&mut net, name, |_| {}), Ok(()));
+    net.run(5000);
+    assert_eq!(net.undelivered(3, [1]), 0, "the fetched block is not delivered");
+}
+
+/// Open: see `journal/bugs/cl1-slow-block-never-comes-through-a-relay.md`.
+#[test]
+#[should_panic = "the block never comes"]
+fn a_far_block_comes_through_a_pin_whose_line_needs_many_seconds_for_it() {
+    let fetches = |asker: usize| {
+        let mut net = Net::new(5, roster(members(4, 1), Schedule::Any));
+        (3..5).for_each(|node| net.nodes[node].config.retain_blocks = 8);
+        (net.nodes[3].config.pins, net.nodes[4].config.pins) = (vec![pin(4)], vec![pin(3)]);
+        net.nodes[3].config.downlink_mbit = Some(6);
+        net.start_all();
+        (3..5).for_each(|node| net.stop(node));
+        assert_eq!(net.publish(0, 1, bytes(1, 8 << 20, 0)), Ok(()));
+        net.run(5000);
+        chain(&mut net, 2..=50, 200, &[]);
+        (3..5).for_each(|node| net.start(node));
+        net.run(15_000);
+        assert_eq!([3, 4].map(|node| net.get(node, 1)), ["410"; 2]);
+        let (began, name) = (net.now, net.signed[0].name());
+        while (net.now - began).as_secs() < 60 {
+            let now = net.now;
+            net.mesh(asker).fetch(now, name);
+            assert!(net.run_until(60_000, |net| !net.nodes[asker].fetched.is_empty()));
+            if net.nodes[asker].fetched.remove(0).1.is_ok() {
+                return true;
+            }
+        }
+        false
+    };
+    assert!(fetches(3), "the pin's line is too slow");
+    assert!(fetches(4), "the block never comes");
 }

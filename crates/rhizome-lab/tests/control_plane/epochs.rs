@@ -5,7 +5,7 @@ use std::ops::Range;
 use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{Genesis, Member, Origin, Positions, Roster, Schedule};
 
-use crate::net::{Net, bytes, identity, members, roster};
+use crate::net::{Net, bytes, identity, members, pin, roster};
 
 /// The roster with the operator's override, which takes over from any epoch of a test.
 pub fn refounded(roster: Roster, above: u64) -> Roster {
@@ -306,4 +306,46 @@ fn take_over_after_losing(is_lost: fn(&Frame<'_>) -> bool) {
     net.run(10_000);
     assert_eq!(put(&mut net, 1, 2), Ok(()));
     assert!(net.mesh(1).post().is_in_office());
+}
+
+/// Open: see `journal/bugs/g7-two-of-three-stall-after-a-restart.md`.
+#[test]
+#[should_panic = "the two are never ready"]
+fn two_of_three_go_on_after_one_of_them_has_restarted() {
+    let mut net = running(3, roster(members(3, 1), Schedule::Any));
+    net.stop(2);
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.start(0);
+    net.run(70_000);
+    assert_eq!(net.neighbours(0), [1]);
+    assert!(net.is_ready(0) && net.is_ready(1), "the two are never ready");
+    assert_eq!(put(&mut net, 0, 2), Ok(()));
+}
+
+/// Open: see `journal/bugs/ld12-two-of-three-confirm-nothing-under-any.md`.
+#[test]
+#[should_panic = "two of three confirm nothing"]
+fn two_of_three_confirm_although_two_members_may_sign_any_height() {
+    let mut net = running(5, staked(5, 0..3));
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.stop(2);
+    let result = put(&mut net, 0, 2);
+    assert_eq!([0, 1, 3, 4].map(|node| net.get(node, 2)), ["200"; 4]);
+    assert_eq!(result, Ok(()), "two of three confirm nothing");
+}
+
+#[test]
+fn a_witness_that_a_reload_hides_reports_no_lost_quorum() {
+    let mut all = members(5, 1);
+    let mut net = Net::new(5, roster(all.clone(), Schedule::Any));
+    net.nodes[4].config.pins = vec![pin(1), pin(2)];
+    (1..3).for_each(|sentry| net.nodes[sentry].config.pins = vec![pin(4)]);
+    net.start_all();
+    assert!(net.mesh(4).epoch_status().is_some_and(|status| status.is_in_office));
+    all[4].address = Default::default();
+    net.reload(&roster(all, Schedule::Any));
+    net.run(30_000);
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    assert!(net.run_until(5000, |net| net.is_ready(4) && net.get(4, 1) == "200"));
+    assert_eq!(net.mesh(4).epoch_status().map(|status| status.witnesses_up), None);
 }

@@ -182,3 +182,70 @@ fn witnesses_that_were_rolled_back_with_empty_disks_do_not_pass_for_sound() {
     net.start(0);
     assert!(all_get_ready(&mut net));
 }
+
+/// Open: see `journal/bugs/ld9-empty-node-asks-the-first-terms-witnesses.md`.
+#[test]
+#[should_panic = "it never catches up"]
+fn an_emptied_witness_returns_while_the_witnesses_of_the_first_term_are_down() {
+    let mut all = members(15, 3);
+    for (term, producer) in all[..3].iter_mut().enumerate() {
+        producer.first_height = Some(term as u64 * 20 + 1);
+        producer.last_height = (term < 2).then_some(term as u64 * 20 + 20);
+        producer.witnesses = (3..7).map(|node| identity(4 * term + node).key()).collect();
+    }
+    let mut net = after_terms(all, 100);
+    (3..7).for_each(|node| net.stop(node));
+    assert_returns_from_an_empty_disk(net, 14, 100);
+}
+
+/// Open: see `journal/bugs/ld9-empty-node-asks-the-first-terms-witnesses.md`.
+#[test]
+#[should_panic = "it never catches up"]
+fn the_only_witness_of_an_ended_term_catches_up_from_an_empty_disk() {
+    let mut all = members(4, 4);
+    for (producer, (first, last)) in
+        all.iter_mut().zip([(1, 20), (21, 1000), (1001, 2000), (2001, 3000)])
+    {
+        (producer.first_height, producer.last_height) = (Some(first), Some(last));
+    }
+    assert_returns_from_an_empty_disk(after_terms(all, 100), 0, 100);
+}
+
+/// A chain with short windows and a `genesis` line has gone through its terms up to a height.
+fn after_terms(all: Vec<Member>, last: u64) -> Net {
+    let (count, terms) = (all.len(), roster(all, Schedule::Any));
+    let mut net = Net::new(count, terms.clone());
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 16);
+    net.start_all();
+    net.reload(&terms.clone().with_genesis(Genesis::of(&terms.wish(1))));
+    crate::chain(&mut net, 1..=last, 200, &[]);
+    net.run(10_000);
+    assert!(net.confirm(net.owner(last), last).is_safe() && all_get_ready(&mut net));
+    net
+}
+
+fn assert_returns_from_an_empty_disk(mut net: Net, node: usize, last: u64) {
+    net.wipe(node);
+    net.start(node);
+    let is_back = net.run_until(60_000, |net| net.is_ready(node) && net.get(node, last) == "200");
+    assert!(net.is_ready(net.owner(last)) && !net.neighbours(node).is_empty());
+    assert!(is_back, "it never catches up");
+}
+
+/// Nodes 4 and 5 have made up an epoch, from a roster of their own.
+/// Open: see `journal/bugs/co10-members-without-stake-stop-a-founding.md`.
+#[test]
+#[should_panic = "the network never begins"]
+fn members_without_stake_that_name_another_epoch_stop_no_founding() {
+    let mut net = Net::new(6, staked(6, 0..4));
+    for node in 4..6 {
+        net.nodes[node].config.roster = staked(6, 4..6).into();
+        net.start(node);
+    }
+    net.run(15_000);
+    assert!((4..6).all(|node| net.mesh(node).post().is_in_office()));
+    (0..4).for_each(|node| net.start(node));
+    net.run(60_000);
+    assert_eq!(net.neighbours(0), [1, 2, 3, 4, 5]);
+    assert_eq!(put(&mut net, 0, 1), Ok(()), "the network never begins");
+}

@@ -6,7 +6,8 @@ use rhizome_lab::sim::Hollow;
 use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{Header, Height, Roster, Schedule};
 
-use crate::net::{Net, TURNS, bytes, identity, members, roster};
+use crate::epochs::{cut_off, put};
+use crate::net::{Disk, Net, TURNS, bytes, identity, members, pin, roster};
 use crate::{chain, range};
 
 /// Every node has the position, and the roster changes as `docs/operating.md` says.
@@ -135,4 +136,60 @@ fn a_live_header_for_a_closed_height_is_acknowledged() {
     net.inject(1, 2, &Frame::Header { age: Some(Duration::ZERO), header: header.as_bytes() });
     net.run(50);
     assert!(answers.try_iter().any(|height| height == Height(1)));
+}
+
+/// Open: see `journal/bugs/g10-returning-follower-is-told-of-no-dispute.md`.
+#[test]
+#[should_panic = "the follower has only the loser, and knows of no dispute"]
+fn a_follower_that_was_away_learns_of_a_dispute_that_its_pins_know() {
+    let mut all = members(8, 2);
+    all[1].stake = 0;
+    let mut net = Net::new(9, roster(all, Schedule::Any));
+    net.nodes[8].config.pins = vec![pin(6), pin(7)];
+    (6..8).for_each(|node| net.nodes[node].config.pins = vec![pin(8)]);
+    net.start_all();
+    net.tell(0..9, 2);
+    net.stop(8);
+    cut_off(&mut net, [1, 6, 7]);
+    assert_eq!(net.publish(1, 1, bytes(1, 1000, 1)), Ok(()));
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    cut_off(&mut net, []);
+    assert!(net.run_until(60_000, |net| (6..8).all(|node| net.nodes[node].disk.disputed == [1])));
+    assert_eq!(put(&mut net, 0, 2), Ok(()));
+    net.run(10_000);
+    net.start(8);
+    net.tell([8], 2);
+    net.run(60_000);
+    assert!(net.is_ready(8));
+    let Disk { blocks, disputed, .. } = &net.nodes[8].disk;
+    let has_winner = blocks[&1].name() == net.nodes[0].disk.blocks[&1].name();
+    assert!(
+        has_winner || *disputed == [1],
+        "the follower has only the loser, and knows of no dispute"
+    );
+}
+
+/// Open: see `journal/bugs/g9-third-block-hides-the-evidence.md`.
+#[test]
+#[should_panic = "the third block has hidden the double signature"]
+fn a_double_signature_is_evidence_although_another_producer_has_a_block_there() {
+    let evidence_after = |shown: &[(usize, u64)]| {
+        let mut net = Net::new(5, roster(members(5, 2), Schedule::Any));
+        net.start_all();
+        net.tell(0..5, 1);
+        assert_eq!(put(&mut net, 0, 1), Ok(()));
+        for &(producer, variant) in shown {
+            let header = net.dud(producer, 1, variant);
+            net.show(producer, 4, &header);
+            net.run(5000);
+        }
+        net.nodes[4].disk.evidence.clone()
+    };
+    let case = [(identity(0).key(), 1)];
+    assert_eq!(evidence_after(&[(0, 2)]), case);
+    assert_eq!(
+        evidence_after(&[(1, 1), (0, 2)]),
+        case,
+        "the third block has hidden the double signature"
+    );
 }

@@ -147,3 +147,19 @@ fn a_sole_witness_refuses_its_own_block_at_a_height_that_it_has_closed() {
     assert!(net.mesh(0).post().is_in_office() && !net.mesh(0).may_vouch(Height(1)));
     assert!(net.confirm(0, 1).is_ruled_out, "the client would try for ever");
 }
+
+/// Open: see `journal/bugs/g6-large-witness-never-returns.md`.
+#[test]
+#[should_panic = "it never takes office again"]
+fn a_witness_that_is_a_quorum_returns_from_an_empty_disk_after_a_handover() {
+    let mut net = running(&[10, 10, 10, 70], &[0]);
+    net.reload(&staked(&[10, 10, 10, 71], &[0]));
+    net.run(10_000);
+    assert_eq!((crate::epochs::number(&mut net, 3), put(&mut net, 0, 1)), (Some(1), Ok(())));
+    net.wipe(3);
+    net.start(3);
+    net.run(90_000);
+    assert_eq!(net.get(3, 1), "200");
+    assert!(net.mesh(3).post().is_in_office(), "it never takes office again");
+    assert_eq!(put(&mut net, 0, 2), Ok(()));
+}

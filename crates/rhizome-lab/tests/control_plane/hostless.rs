@@ -152,3 +152,38 @@ fn three_with_the_rest_lead_a_node_and_so_do_two_of_them() {
         assert!(net.nodes[7].disk.floor > 0, "it prunes nothing");
     }
 }
+
+/// Open: see `journal/bugs/b54-follower-stays-unready.md`.
+#[test]
+#[should_panic = "the follower stays unready"]
+fn a_follower_gets_ready_although_its_pin_keeps_fewer_blocks() {
+    assert_a_late_follower_gets_ready(|net| net.nodes[3].config.retain_blocks = 16, |_| {});
+}
+
+/// Open: see `journal/bugs/b54-follower-stays-unready.md`.
+#[test]
+#[should_panic = "the follower stays unready"]
+fn a_follower_gets_ready_although_its_only_pin_has_cancelled_a_confirmed_block() {
+    let cancel = |net: &mut Net| {
+        let (now, name) = (net.now, net.dud(0, 30, 0).name());
+        net.mesh(3).cancel(now, name);
+    };
+    assert_a_late_follower_gets_ready(|_| {}, cancel);
+}
+
+/// The follower pins node 3, and starts after 60 blocks.
+fn assert_a_late_follower_gets_ready(configure: fn(&mut Net), once_running: fn(&mut Net)) {
+    let mut net = Net::new(8, roster(members(7, 1), TURNS));
+    (net.nodes[3].config.pins, net.nodes[7].config.pins) = (vec![pin(7)], vec![pin(3)]);
+    configure(&mut net);
+    (0..7).for_each(|node| net.start(node));
+    net.run(15_000);
+    once_running(&mut net);
+    crate::custody::confirm_all(&mut net, 1..=60);
+    net.run(10_000);
+    net.start(7);
+    let is_ready = net.run_until(60_000, |net| net.is_ready(7));
+    assert!(net.is_ready(3) && net.get(7, 60) == "200");
+    assert!(is_ready, "the follower stays unready");
+    assert_eq!(net.undelivered(7, 1..=60), 0);
+}

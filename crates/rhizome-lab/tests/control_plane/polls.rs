@@ -979,3 +979,27 @@ fn nor_is_it_ready_once_that_term_has_begun() {
     assert!(net.confirm(1, 11).is_safe());
     assert!(!net.is_ready(3), "it lacks a confirmed block");
 }
+
+/// Open: see `journal/bugs/rc5-hub-is-never-ready-after-a-restart.md`.
+#[test]
+#[should_panic = "they wait for each other"]
+fn the_only_public_member_is_ready_again_after_most_of_its_pins_have_restarted() {
+    let mut all = members(4, 1);
+    let hidden = [0, 2, 3];
+    hidden.into_iter().for_each(|node| all[node].address = MemberAddress::default());
+    let mut net = Net::new(4, roster(all, TURNS));
+    for node in hidden {
+        net.nodes[1].config.pins.push(Pin::of(&identity(node), MemberAddress::default()));
+        net.nodes[node].config.pins.push(pin(1));
+    }
+    net.start_all();
+    confirm(&mut net, 1);
+    let are_ready = |net: &Net| (0..4).all(|node| net.is_ready(node));
+    assert!(net.run_until(5000, are_ready));
+    (2..4).for_each(|node| net.stop(node));
+    net.run(8000);
+    (2..4).for_each(|node| net.start(node));
+    net.run(60_000);
+    assert_eq!(net.neighbours(1), hidden);
+    assert!(are_ready(&net), "they wait for each other");
+}

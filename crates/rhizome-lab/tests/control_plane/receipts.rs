@@ -132,3 +132,20 @@ fn so_they_nearly_do_at_30_percent_loss() {
     let (lateness, datagrams) = lateness_and_datagrams(0.3, 400);
     assert!(lateness < 70.0 && datagrams < 5.5, "{lateness} ms, {datagrams} datagrams");
 }
+
+/// Open: see `journal/bugs/b32-old-confirmed-block-is-refused.md`.
+#[test]
+#[should_panic = "the confirmed block is refused"]
+fn a_confirmed_block_that_its_producer_keeps_is_safe_after_the_witnesses_have_pruned_it() {
+    for count in [4, 9] {
+        let mut all = members(count, 1);
+        all[4..].iter_mut().for_each(|relay| relay.stake = 0);
+        let mut net = Net::new(count, roster(all, Schedule::Any));
+        net.nodes[1..4].iter_mut().for_each(|node| node.config.retain_blocks = 8);
+        net.start_all();
+        crate::custody::confirm_all(&mut net, 1..=50);
+        net.run(10_000);
+        assert_eq!([0, 1, 2, 3].map(|node| net.get(node, 1)), ["200", "410", "410", "410"]);
+        assert!(net.confirm(0, 1).is_safe(), "the confirmed block is refused among {count}");
+    }
+}

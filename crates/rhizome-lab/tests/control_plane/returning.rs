@@ -473,3 +473,22 @@ fn a_host_gets_its_next_early_block_from_low_in_an_inventory() {
 fn a_host_gets_its_next_early_block_from_a_backlist() {
     a_host_walks_through_early_blocks(1024);
 }
+
+/// The window has 7 s to spare, and the follower catches up three times as fast as the chain moves.
+/// Open: see `journal/bugs/st2-returning-follower-loses-blocks.md`.
+#[test]
+#[should_panic = "the follower has lost blocks that its pin held"]
+fn a_follower_that_was_away_for_less_than_a_long_window_loses_nothing() {
+    let mut net = Net::new(5, roster(members(4, 1), TURNS));
+    net.nodes.iter_mut().for_each(|node| (node.delay_ms, node.config.retain_blocks) = (0, 1024));
+    (net.nodes[1].config.pins, net.nodes[4].config.pins) = (vec![pin(4)], vec![pin(1)]);
+    net.start_all();
+    assert!(net.is_ready(4));
+    net.stop(4);
+    chain(&mut net, 1..=950, 100, &[]);
+    net.start(4);
+    chain(&mut net, 951..=1300, 100, &[]);
+    net.run(20_000);
+    assert!(net.is_ready(4) && net.undelivered(4, 450..=1300) == 0);
+    assert_eq!(net.nodes[4].disk.gaps, [], "the follower has lost blocks that its pin held");
+}

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{Admission, BlockName, Header, Height, Schedule};
 
+use crate::custody::{confirm_all, name};
+use crate::epochs::{cut_off, put, staked};
 use crate::net::{Net, Node, bytes, identity, members, roster};
+use crate::store::Store;
 
 /// Nodes 0 and 6 are cut off while height 1 gets two blocks. Node 0 sends no pieces of its own, the loser,
 /// and its header only if `is_shown`. Node 6 then fetches the winner by hash.
@@ -184,4 +187,63 @@ fn a_block_that_is_published_again_is_not_delivered_after_a_rival_that_came_unas
     net.mesh(0).fetch(now, own.name());
     publish_again(&mut net);
     assert!(net.mesh(0).holds(own.name()));
+}
+
+/// Open: see `journal/bugs/sd6-lost-file-of-a-rival-is-never-fetched.md`.
+#[test]
+#[should_panic = "the rival's file is not back"]
+fn the_lost_file_of_a_confirmed_rival_is_fetched_again() {
+    let mut net = with_a_store();
+    cut_off(&mut net, [1, 6]);
+    assert_eq!(net.publish(1, 1, bytes(1, 1000, 1)), Ok(()));
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.run(500);
+    cut_off(&mut net, []);
+    let winner = name(&net, 0, 1);
+    fetch(&mut net, winner);
+    net.run(5000);
+    assert!(net.nodes[6].disk.ledger.rival(winner).is_some());
+    net.stop(6);
+    assert!(net.nodes[6].disk.archive.remove(&winner).is_some());
+    net.start(6);
+    let is_back = net.run_until(75_000, |net| net.nodes[6].disk.has_file(winner));
+    assert!(is_back, "the rival's file is not back");
+}
+
+/// Open: see `journal/bugs/ld11-33rd-rival-cancels-the-confirmed-block.md`.
+#[test]
+#[should_panic = "the node delivers no block at that height"]
+fn a_rival_for_which_the_store_has_no_room_keeps_no_confirmed_block_out() {
+    let mut net = with_a_store();
+    let judge = |header: &Header| {
+        let is_wanted = header.height > Height(32) && header.producer == identity(0).key();
+        if is_wanted { Admission::Relay } else { Admission::Ignore }
+    };
+    net.mesh(6).set_judge(Arc::new(judge));
+    confirm_all(&mut net, 1..=39);
+    net.run(3000);
+    for height in 1..=32 {
+        let refused = name(&net, 0, height);
+        fetch(&mut net, refused);
+    }
+    assert_eq!(net.nodes[6].disk.ledger.rivals().count(), 32);
+    cut_off(&mut net, [1, 6]);
+    assert_eq!(net.publish(1, 40, bytes(40, 1000, 1)), Ok(()));
+    net.run(1000);
+    let loser = name(&net, 1, 40);
+    fetch(&mut net, loser);
+    assert_eq!(put(&mut net, 0, 40), Ok(()));
+    cut_off(&mut net, []);
+    assert_eq!(put(&mut net, 0, 41), Ok(()));
+    net.run(60_000);
+    assert_eq!(net.undelivered(6, [39, 41]), 0);
+    assert_eq!(net.undelivered(6, [40]), 0, "the node delivers no block at that height");
+}
+
+/// Seven members, of which two may sign any height. Node 6 is no witness, and keeps its blocks as a real node does.
+fn with_a_store() -> Net {
+    let mut net = Net::new(7, staked(7, 0..6));
+    net.nodes[6].store = Some(Store::default());
+    net.start_all();
+    net
 }

@@ -3,7 +3,9 @@
 use rhizome_mesh::wire::{Frame, Inventory};
 use rhizome_mesh::{Height, Schedule};
 
-use crate::net::{Net, bytes, identity, members, roster};
+use crate::epochs::{cut_off, put};
+use crate::net::{Net, bytes, identity, members, pin, roster};
+use crate::store::Store;
 use crate::{chain, is_inventory, range};
 
 fn wiped_producer_signs_again(own_window: usize, other_window: usize) {
@@ -94,4 +96,83 @@ fn one_of_several_producers_signs_nothing_once_it_has_been_cut_off_for_5_s() {
     assert_eq!(net.publish(0, 1, bytes(1, 1000, 0)), Ok(()));
     net.run(1010);
     assert!(net.publish(0, 2, bytes(2, 1000, 0)).is_err_and(|error| error.starts_with("NotReady")));
+}
+
+/// Node 3 is a standby with the producer's key and an empty disk.
+/// Open: see `journal/bugs/b23-twins-both-get-201.md`.
+#[test]
+#[should_panic = "both twins have confirmed a block"]
+fn two_processes_with_one_key_confirm_at_most_one_block_for_a_height() {
+    let mut all = members(3, 1);
+    all[0].address = [0, 3].map(|node| pin(node).address.to_string()).join(",").parse().unwrap();
+    let mut net = Net::new(4, roster(all, Schedule::Any));
+    net.nodes[3].config.identity = identity(0);
+    (0..3).for_each(|node| net.start(node));
+    net.run(15_000);
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    cut_off(&mut net, [0]);
+    net.start(3);
+    net.run(30_000);
+    assert_eq!(put(&mut net, 3, 2), Ok(()));
+    cut_off(&mut net, [0, 1]);
+    net.run(15_000);
+    let results = [0, 3].map(|twin| put(&mut net, twin, 3));
+    assert_ne!(results, [Ok(()), Ok(())], "both twins have confirmed a block");
+}
+
+/// Open: see `journal/bugs/b53-later-block-closes-a-failed-height.md`.
+#[test]
+#[should_panic = "the later block has closed the height"]
+fn a_height_whose_write_failed_can_be_put_again_although_a_later_put_overlapped() {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+    net.nodes[0].store = Some(Store::default());
+    net.start_all();
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.run(1000);
+    net.nodes[0].sync_ms = 300;
+    net.nodes[0].store.as_mut().unwrap().fails_to_sign = Some(Height(2));
+    (2..=3).for_each(|height| net.produce(height));
+    net.run(5000);
+    assert!(net.signed.iter().all(|header| header.height() != Height(2)));
+    let result = put(&mut net, 0, 2);
+    assert_ne!(result, Err("TooOld".into()), "the later block has closed the height");
+    assert_eq!(result, Ok(()));
+}
+
+/// Open: see `journal/bugs/op4-block-signed-again-is-never-repaired.md`.
+#[test]
+#[should_panic = "the lost file is not back"]
+fn a_lost_file_is_fetched_again_although_the_others_have_the_block_under_a_second_header() {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+    net.nodes[3].store = Some(Store::default());
+    net.start_all();
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    cut_off(&mut net, [0, 3]);
+    net.produce(2);
+    assert!(net.run_until(5000, |net| net.get(3, 2) == "200"));
+    net.stop(3);
+    net.wipe(0);
+    cut_off(&mut net, []);
+    // Another rate gives the second header another pace.
+    net.nodes[0].config.uplink_mbit = Some(100);
+    net.start(0);
+    net.run(30_000);
+    (2..=3).for_each(|height| assert_eq!(put(&mut net, 0, height), Ok(())));
+    let [first, second] = [3, 1].map(|node| &net.nodes[node].disk.blocks[&2].header);
+    assert!(first.name() == second.name() && first.as_bytes() != second.as_bytes());
+    net.nodes[3].disk.lose_files(2);
+    net.start(3);
+    net.run(70_000);
+    assert_eq!(net.get(3, 3), "200");
+    assert_eq!(net.get(3, 2), "200", "the lost file is not back");
+}
+
+#[test]
+fn the_first_height_of_a_chain_is_no_leap() {
+    let first = 20_000_000;
+    let high = roster(members(4, 1), Schedule::Any).with_first_height(first.try_into().unwrap());
+    let mut net = crate::epochs::running(4, high);
+    assert_eq!(net.mesh(0).step_from(Height(first)), Height(first - 1));
+    assert_eq!(net.mesh(0).step_from(Height(2 * first)), Height(first - 1));
+    assert_eq!(put(&mut net, 0, first), Ok(()));
 }

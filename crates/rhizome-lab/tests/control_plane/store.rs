@@ -24,6 +24,8 @@ const LIST_EVERY: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub struct Store {
     pub fails_reads_until: Time,
+    /// The next write of a signed block at this height fails.
+    pub fails_to_sign: Option<Height>,
     /// Every block that any disk of this node has had.
     pub ever_stored: BTreeSet<BlockName>,
     /// The blocks that were signed on a disk and then pruned from it.
@@ -124,6 +126,10 @@ impl Process<'_> {
     pub fn handle_event(&mut self, event: Event) -> Option<Event> {
         let now = self.now;
         match event {
+            Event::Signed { header, .. } if self.store.fails_to_sign == Some(header.height()) => {
+                self.store.fails_to_sign = None;
+                self.mesh.handle_saved(now, header.height(), false);
+            }
             Event::Signed { header, bytes } => {
                 let height = header.height();
                 let saved = self.sign(header, bytes);

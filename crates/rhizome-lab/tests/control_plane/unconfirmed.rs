@@ -3,6 +3,8 @@
 use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{Height, Roster, Schedule};
 
+use crate::custody::confirm_all;
+use crate::epochs::put;
 use crate::net::{Net, bytes, members, roster};
 
 const RETAIN: u64 = 16;
@@ -328,4 +330,29 @@ fn a_block_whose_file_is_lost_holds_nothing_back() {
     net.mesh(0).set_lost(name, true);
     net.mesh(0).handle_loaded(now, name, None);
     assert_eq!(offer(&mut net, 21 + RETAIN..100), Some(22 + RETAIN));
+}
+
+/// One witness has a shorter window, and one is down.
+/// Open: see `journal/bugs/sd1-power-loss-keeps-a-producer-busy.md`.
+#[test]
+#[should_panic = "the producer stays busy"]
+fn a_producer_goes_on_with_a_quorum_after_it_has_lost_the_note_of_what_is_confirmed() {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+    net.nodes.iter_mut().for_each(|node| node.store = Some(Default::default()));
+    net.nodes[1].config.retain_blocks = 64;
+    net.start_all();
+    confirm_all(&mut net, 1..=140);
+    net.stop(3);
+    confirm_all(&mut net, 141..=150);
+    assert!(net.run_until(10_000, |net| net.get(1, 80) == "410" && net.unconfirmed(0) == 0));
+    net.nodes[0].disk.released = Height::ZERO;
+    net.start(0);
+    assert!(net.run_until(30_000, |net| (0..3).all(|node| net.is_ready(node))));
+    net.run(30_000);
+    for height in 151..=200 {
+        let result = put(&mut net, 0, height);
+        assert_ne!(result, Err("Busy".into()), "the producer stays busy");
+        assert_eq!(result, Ok(()));
+        net.run(500);
+    }
 }

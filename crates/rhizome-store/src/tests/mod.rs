@@ -8,6 +8,8 @@ mod damage;
 mod doubts;
 #[cfg(test)]
 mod epoch;
+#[cfg(test)]
+mod evidence;
 mod fake_disk;
 #[cfg(test)]
 mod file_errors;

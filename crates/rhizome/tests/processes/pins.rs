@@ -10,6 +10,7 @@ use serde_json::Value;
 
 use crate::bad_input::assert_refused;
 use crate::commands::client;
+use crate::epochs::{await_epoch, await_status};
 use crate::membership::{laid_out, reload, roster, roster_file, start_with};
 use crate::network::{Network, Node, block, eventually, rhizome};
 
@@ -366,4 +367,28 @@ fn a_member_leaves_follows_and_returns_without_a_restart() {
     eventually("it is a member", || peer(sentry, leaver).filter(|it| it["pinned"] == false));
     network.spread([3]);
     leaver.assert_delivered_once([1, 2, 3]);
+}
+
+/// Open: see `journal/bugs/op8-hidden-member-is-healthy-too-soon.md`.
+#[test]
+#[should_panic = "the hidden member is healthy too soon"]
+fn a_hidden_member_is_not_healthy_while_a_change_waits_for_its_leavers() {
+    let (mut network, mut members) =
+        laid_out(5, |layout| place(layout, 4, Standing::Hidden, &[0, 1]));
+    let all = [0, 1, 2, 3, 4];
+    network
+        .nodes
+        .iter_mut()
+        .for_each(|node| start_with(node, &roster(Schedule::Any, &members, &all)));
+    network.nodes[..4].iter().for_each(|node| drop(await_epoch(node, 0, 4)));
+    (members[2].stake, members[3].stake) = (0, 0);
+    for node in [0, 1, 4] {
+        reload(&network.nodes[node], &roster(Schedule::Any, &members, &all));
+    }
+    await_status(&network.nodes[1], &["the change waits for"]);
+    let said = await_status(&network.nodes[4], &["state    ready"]);
+    assert!(
+        said.contains("asks for other witnesses"),
+        "the hidden member is healthy too soon: {said}"
+    );
 }

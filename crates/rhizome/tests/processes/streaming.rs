@@ -236,6 +236,22 @@ fn a_beginning_is_withdrawn_if_a_producer_that_has_lost_its_record_signs_another
     network.nodes.iter().for_each(|node| node.await_bytes(2, &other));
 }
 
+/// Open: see `journal/bugs/b15-wiped-producer-contradicts-its-stream.md`.
+#[test]
+#[should_panic = "it has signed against its own beginning"]
+fn a_producer_that_has_lost_its_disk_signs_nothing_against_a_broken_stream() {
+    let (mut network, _, _upload, _reader) = in_mid_stream();
+    network.nodes.iter().for_each(|node| node.await_office(4));
+    network.nodes[0].kill();
+    std::fs::remove_dir_all(&network.nodes[0].files.data_dir).unwrap();
+    // A relay forgets a stream after some seconds, and at once if it restarts.
+    network.nodes[1..].iter_mut().for_each(Node::kill);
+    network.nodes.iter_mut().for_each(Node::start);
+    let answer = network.nodes[0].publish(2, &noise(9, 3 * MIB));
+    assert!(![200, 201].contains(&answer.status), "it has signed against its own beginning");
+    assert_eq!(answer.status, 409);
+}
+
 #[test]
 fn a_stream_that_grows_too_large_is_refused_and_can_be_ended_sooner() {
     let (network, bytes, upload, _) = in_mid_stream();
