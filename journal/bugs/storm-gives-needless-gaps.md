@@ -37,4 +37,4 @@ Real processes, with that seed, on a machine whose other load varied. None hid a
 
 **Cost.** A node that can prove nothing now keeps the blocks of 5 s more all the time. Before, it reached the same peak and then pruned them at once.
 
-**What is left.** The gaps across a restart or a longer lapse were [fixed later](b17-skip-across-a-restart-is-a-gap.md). There remain [the limits of the proofs](fast-sparse-chain-gives-needless-gaps.md#what-is-left).
+**What is left.** One gap for each restart of the producer, one for a skip of 2 s or more in which its polls lapsed, and [the limits of the proofs](fast-sparse-chain-gives-needless-gaps.md#what-is-left). The audit excuses only the first.

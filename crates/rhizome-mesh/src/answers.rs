@@ -83,7 +83,7 @@ pub fn names(
 
 /// The blocks here that may have been confirmed at a height, the likeliest first, given the name of the height's `own`.
 fn names_at(height: Height, own: Option<Name>, limits: &Limits, table: &Table) -> Vec<Name> {
-    let is_open = !limits.closed.contains(height);
+    let is_open = !limits.closed.contains(height) && !table.is_contested(height);
     let inherited = table.inherited.at(height).iter().filter(|block| table.offers(block));
     let name = |hash| Name { height, hash, previous: height.below(), is_held: true };
     let mut names = Vec::from_iter(inherited.map(|block| name(block.header.hash())));

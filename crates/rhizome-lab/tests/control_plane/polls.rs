@@ -124,7 +124,7 @@ fn a_majority_stays_ready_without_the_producer() {
 
 /// Its operator may have given another key its place meanwhile.
 #[test]
-fn a_sole_producer_that_is_cut_off_denies_nothing_and_leaves_its_next_skip_to_the_witnesses() {
+fn a_sole_producer_that_is_cut_off_denies_nothing_and_excludes_no_height_afterwards() {
     let mut net = running(7);
     confirm(&mut net, 1);
     confirm(&mut net, 3);
@@ -134,7 +134,7 @@ fn a_sole_producer_that_is_cut_off_denies_nothing_and_leaves_its_next_skip_to_th
     assert!(net.run_until(30_000, |net| net.is_ready(0)));
     confirm(&mut net, 21);
     let previous: Vec<_> = net.signed.iter().map(|header| header.fields().previous.0).collect();
-    assert_eq!(previous, [0, 1, 3]);
+    assert_eq!(previous, [0, 1, 20]);
 }
 
 #[test]

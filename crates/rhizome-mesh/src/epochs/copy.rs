@@ -47,6 +47,8 @@ pub(super) struct Copy {
     estates: Vec<(Way, Estate)>,
     /// What this node lacks by the shortest of those ways.
     pub owed: Owed,
+    /// Since when the sheets have been enough.
+    enough_at: Option<Time>,
     /// When this node could first have taken office.
     possible_at: Option<Time>,
 }
@@ -63,6 +65,7 @@ impl Copy {
             completed_at,
             estates,
             owed,
+            enough_at: None,
             possible_at,
         }
     }
@@ -147,10 +150,17 @@ impl Copy {
             self.estates =
                 ways.into_iter().map(|way| (way, Estate::of(&sources(way), table))).collect();
         }
-        let owed =
-            Vec::from_iter(self.estates.iter().map(|(way, estate)| (*way, estate.owed(table))));
+        self.estates.first()?;
+        let waited = now - *self.enough_at.get_or_insert(now);
+        let owed = |(way, estate): &(Way, Estate)| {
+            (*way, estate.owed(table, has_heard_all || waited >= LISTEN_FOR))
+        };
+        let owed = Vec::from_iter(self.estates.iter().map(owed));
+        let is_done = |owed: &Owed| {
+            owed.count == 0 || owed.count == owed.beyond && (is_returning || waited >= DOUBT_FOR)
+        };
         let done =
-            Vec::from_iter(owed.iter().filter(|(_, owed)| owed.count == 0).map(|&(way, _)| way));
+            Vec::from_iter(owed.iter().filter(|(_, owed)| is_done(owed)).map(|&(way, _)| way));
         // While the sheets are renewed, the blocks of the last ones go on coming.
         self.owed = owed.into_iter().map(|(_, owed)| owed).min_by_key(|owed| owed.count)?;
         if is_returning {

@@ -1,7 +1,8 @@
 //! The blocks that a witness must store before it takes office: all in its window that may have been confirmed.
 //!
 //! A block may have been confirmed unless the sources that do not hold it are [enough](Sources::is_enough). So one that
-//! only a liar names holds a witness back only until the others have answered.
+//! only a liar names holds a witness back only until the others have answered. A witness that merely returns has seen
+//! every handover, so it owes no block that few have: a copy would make a producer's stray pass for a confirmed one.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -10,7 +11,7 @@ use rhizome_multicast::config::EARLY_BLOCKS;
 use rhizome_overlay::PublicKey;
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 
-use super::sources::Sources;
+use super::sources::{Sources, Way};
 use crate::table::Table;
 
 struct Claim {
@@ -29,6 +30,8 @@ pub(super) struct Estate(BTreeMap<Height, Vec<Claim>>);
 pub(crate) struct Owed {
     /// How many heights lack a block.
     pub count: usize,
+    /// How many of those lie beyond the horizon, on the word of members who may all be liars. They are not fetched.
+    pub beyond: usize,
     /// The next block to store at each of them, lowest first, if it may be fetched yet.
     pub names: Vec<BlockName>,
     /// The lowest height of the window.
@@ -54,11 +57,12 @@ impl Estate {
             let (may_be_confirmed, weight, is_attested) =
                 *verdicts.entry(holders).or_insert_with(|| {
                     let judges = sources.judges();
-                    (
-                        !sources.is_enough(&|key| !holds(key)),
-                        judges.weight(holds),
-                        judges.is_third(holds),
-                    )
+                    let (weight, is_attested) = (judges.weight(holds), judges.is_third(holds));
+                    let lacks = |key: &PublicKey| sources.sheets.contains_key(key) && !holds(key);
+                    let is_stray = matches!(sources.way, Way::Return | Way::BareReturn)
+                        && !is_attested
+                        && weight <= judges.weight(lacks);
+                    (!is_stray && !sources.is_enough(&|key| !holds(key)), weight, is_attested)
                 });
             if may_be_confirmed {
                 claims.entry(height).or_default().push(Claim { hash, weight, is_attested });
@@ -73,7 +77,8 @@ impl Estate {
         self.0.get(&height).into_iter().flatten().map(|claim| claim.hash)
     }
 
-    pub fn owed(&self, table: &Table) -> Owed {
+    /// Until the witness `has_listened`, a further source may show that an unattested block is not owed.
+    pub fn owed(&self, table: &Table, has_listened: bool) -> Owed {
         let mut owed = Owed::default();
         for (height, claims) in self.window(table) {
             owed.from = height;
@@ -85,7 +90,9 @@ impl Estate {
             if let Some(claim) = claims.iter().find(|claim| !is_done(name(claim))) {
                 owed.count += 1;
                 // Liars must not fill the disk with blocks that the window would never pass.
-                let may_fetch = claim.is_attested || height <= table.position().limit();
+                let is_beyond = !claim.is_attested && height > table.position().limit();
+                owed.beyond += usize::from(is_beyond);
+                let may_fetch = claim.is_attested || has_listened && !is_beyond;
                 owed.names.extend(may_fetch.then(|| name(claim)));
             }
         }

@@ -40,6 +40,7 @@ impl<B: Backend> Mesh<B> {
         // An earlier epoch may have confirmed a block at a height that this node has closed.
         let previous = self.epochs.closed().highest_up_to(height.below()).unwrap_or(Height::ZERO);
         let draft = Header { previous, ..draft };
+        self.review_lapse(now);
         let Mesh { table, inventories, multicast, .. } = self;
         let result = self.producer.sign(now, (draft, bytes), table, inventories, multicast);
         let refused = |error: PublishError| Stage::Refused(error.to_string().into());

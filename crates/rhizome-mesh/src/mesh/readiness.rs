@@ -120,6 +120,7 @@ impl<B: Backend> Mesh<B> {
     }
 
     pub(super) fn review_polls(&mut self, now: Time) {
+        self.review_lapse(now);
         let own = Holdings { table: &self.table, gate: &self.gate };
         self.polls.handle_upkeep(
             now,
@@ -152,8 +153,22 @@ impl<B: Backend> Mesh<B> {
         self.send_polls(now);
     }
 
+    /// While a producer is out of touch, its operator may give another key its place.
+    pub(super) fn review_lapse(&mut self, now: Time) {
+        if self.polls.is_stale(now) {
+            self.producer.handle_lapse(now);
+        }
+    }
+
     pub(super) fn review_skips(&mut self, now: Time) {
         let lacked_quorum = self.table.lacks_quorum();
+        // The chain may go on without this node. A skip that becomes a gap is then the lesser loss.
+        let recent = || self.table.newest_first().nth(self.table.retain() / 2);
+        if self.table.is_full()
+            && recent().is_some_and(|entry| self.is_pruned_by_most(entry.height()))
+        {
+            self.table.give_up_skip();
+        }
         let needs_quorum = self.table.has_overdue_skip() && self.table.roster().has_epochs();
         // The deciding vote may be this node's own.
         let is_returning = self.epochs.post().phase == Phase::Returning;

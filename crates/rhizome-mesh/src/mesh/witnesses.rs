@@ -60,7 +60,9 @@ impl<B: Backend> Mesh<B> {
     /// Whether it never gives a receipt for this block. A closed height may be bound to one that it has inherited.
     pub fn rules_out(&self, name: BlockName) -> bool {
         let bound = self.epochs.limits().bound_to(name.height, &self.table).map(SignedHeader::name);
-        self.epochs.closed().contains(name.height) && bound != Some(name)
+        // A restored witness may have vouched for the rival.
+        (self.epochs.closed().contains(name.height) || self.table.is_contested(name.height))
+            && bound != Some(name)
             || self.table.is_skipped(name.height)
     }
 

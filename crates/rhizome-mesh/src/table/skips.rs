@@ -9,7 +9,8 @@
 //! - What a node promises for a block is fixed before the host gets the block. No later roster lessens it.
 //! - The promise is the whole skip, unless a *waiver* says less. So a disk that loses [`Skips::encode`]'s bytes
 //!   refuses more receipts and reports more gaps, never fewer.
-//! - No wait for a proof runs out while a quorum is missing. The table [stops growing](super::Table::is_full) instead.
+//! - No wait for a proof runs out while a quorum is missing. The table [stops growing](super::Table::is_full) instead,
+//!   unless the neighbours would soon prune blocks that it lacks.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -66,6 +67,8 @@ pub(super) struct Skips {
     lacks_quorum_since: Option<Time>,
     /// The newest block at the end of the last such time.
     outlasted: Height,
+    /// No skip below a block up to this height is waited for.
+    given_up: Height,
     /// Covers the heights that the floor has passed without a proof, since those were last taken.
     unproven: Option<Span>,
 }
@@ -152,6 +155,10 @@ impl Skips {
         }
     }
 
+    pub fn give_up(&mut self) {
+        self.given_up = self.awaited.unwrap_or(self.given_up);
+    }
+
     /// Records the highest of the blocks that the table has too many.
     pub fn set_surplus(&mut self, now: Time, highest: Option<Height>) {
         let idle = now - std::mem::replace(&mut self.ran_at, now);
@@ -179,7 +186,7 @@ impl Skips {
             WAIT
         };
         let surplus = self.surplus.iter().find(|&&(highest, _)| height <= highest);
-        surplus.is_none_or(|&(_, since)| now - since < wait)
+        height > self.given_up && surplus.is_none_or(|&(_, since)| now - since < wait)
     }
 
     /// Records that the floor has passed these heights, of which the witnesses may yet prove some.

@@ -1,0 +1,96 @@
+//! What a witness owes after a start: the blocks that others may have confirmed, and no producer's strays.
+
+use std::sync::Arc;
+
+use rhizome_mesh::{Admission, Header, Positions, Schedule};
+
+use crate::custody::{confirm_all, name};
+use crate::epochs::{cut_off, put, running, staked};
+use crate::net::{Net, bytes, members, roster};
+
+fn assert_nobody_inherits(net: &Net) {
+    assert!(net.nodes.iter().all(|node| node.disk.inherited.is_empty()));
+}
+
+/// Only its producer takes the block at height 2.
+fn put_off_height_2(net: &mut Net) {
+    let verdict =
+        |header: &Header| if header.height.0 == 2 { Admission::Later } else { Admission::Relay };
+    let meshes = net.nodes.iter_mut().skip(1).filter_map(|node| node.mesh.as_mut());
+    meshes.for_each(|mesh| mesh.set_judge(Arc::new(verdict)));
+}
+
+fn with_a_stray(mut net: Net) -> Net {
+    put_off_height_2(&mut net);
+    confirm_all(&mut net, [1]);
+    assert!(put(&mut net, 0, 2).is_err());
+    net
+}
+
+#[test]
+fn a_restart_while_another_is_down_spreads_no_block_that_only_its_producer_has() {
+    let mut net = with_a_stray(running(4, staked(4, 0..4)));
+    net.stop(3);
+    net.start(2);
+    put_off_height_2(&mut net);
+    net.run(5000);
+    confirm_all(&mut net, [3]);
+    assert_nobody_inherits(&net);
+}
+
+#[test]
+fn nor_does_a_handover_whose_last_source_is_slow() {
+    let mut net = with_a_stray(running(5, staked(5, 0..4)));
+    net.nodes[3].is_paused = true;
+    net.reload(&staked(5, 0..5));
+    assert!(net.run_until(30_000, |net| net.nodes[2].mesh.as_ref().unwrap().post().number == 1));
+    net.run(500);
+    net.nodes[3].is_paused = false;
+    net.run(10_000);
+    confirm_all(&mut net, [3]);
+    assert_nobody_inherits(&net);
+}
+
+#[test]
+fn a_block_beyond_the_horizon_keeps_no_witness_out_of_office() {
+    let stakes = |nodes| staked(5, nodes).with_positions(Positions::Given);
+    for is_handover in [false, true] {
+        let mut net = running(5, stakes(0..4));
+        net.tell(0..5, 0);
+        assert_eq!(net.publish(0, 5000, bytes(5000, 1000, 0)), Ok(()));
+        net.run(1000);
+        net.start(0);
+        net.run(5000);
+        net.stop(3);
+        if is_handover {
+            net.reload(&stakes(0..5))
+        } else {
+            net.start(2)
+        }
+        net.tell([0, 2], 0);
+        net.run(if is_handover { 100_000 } else { 5000 });
+        assert_eq!(put(&mut net, 1, 1), Ok(()), "in a handover: {is_handover}");
+    }
+}
+
+#[test]
+fn a_restored_witness_that_delivers_the_loser_does_not_vouch_for_it() {
+    let all = roster(members(4, 2), Schedule::Any).with_positions(Positions::Trusted);
+    let mut net = running(4, all);
+    let backups = [2, 3].map(|node| (node, net.nodes[node].disk.clone()));
+    cut_off(&mut net, [1]);
+    confirm_all(&mut net, [1]);
+    assert!(put(&mut net, 1, 1).is_err());
+    let loser = name(&net, 1, 1);
+    for (node, backup) in backups {
+        cut_off(&mut net, [1, node]);
+        net.nodes[node].disk = backup;
+        net.start(node);
+        net.run(10_000);
+        assert!(net.mesh(node).holds(loser));
+        cut_off(&mut net, []);
+        net.run(20_000);
+        assert!(net.mesh(node).post().is_in_office());
+    }
+    assert!(!net.confirm(1, 1).is_safe());
+}
