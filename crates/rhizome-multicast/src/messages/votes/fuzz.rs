@@ -19,7 +19,7 @@ pub fn check(mut input: &[u8]) {
     let topic = "t".parse().expect("a topic");
     for data in [&[1; 10][..], &[2; 2000]] {
         let shape = Shape::of(&topic, data).expect("a short vote");
-        outbound.push(now, Arc::new(Shards::new(shape, &topic, data)), 2);
+        outbound.push(now, Arc::new(Shards::new(shape, &topic, data)));
     }
     let (mut delivered, mut parts_sent) = (BTreeSet::new(), 0);
     while let Some((&len, rest)) = input.split_first_chunk() {
@@ -30,12 +30,10 @@ pub fn check(mut input: &[u8]) {
         assert_eq!(packet.to_vec(), payload);
         match packet {
             Packet::Part(label, part) if inbound.admit(now, label.session) => {
-                // A sender that leaps far enough wraps its numbers, and an old one then names a new vote.
-                let is_near =
-                    |vote: u32| part.vote.wrapping_sub(vote).cast_signed().unsigned_abs() < 1 << 30;
-                delivered.retain(|&(_, vote)| is_near(vote));
+                let number = inbound.number_of(part.vote);
                 if let Ok(Some((_, data))) = inbound.handle_part(now, label.stamp, part) {
-                    assert!(delivered.insert((label.session.ticket, part.vote)), "twice");
+                    let number = number.expect("twice");
+                    assert!(delivered.insert((label.session.ticket, number)), "twice");
                     assert!(data.len() <= MAX_VOTE_LEN);
                 }
             }

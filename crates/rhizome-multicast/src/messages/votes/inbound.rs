@@ -135,6 +135,12 @@ impl Inbound {
         Some(Packet::Receipts(label, Receipts { tally: open.tally, lacking }))
     }
 
+    /// The whole number of the vote with these low bits, which wrap. `None` if it has finished.
+    #[cfg(any(test, fuzzing))]
+    pub fn number_of(&self, low_bits: u32) -> Option<u64> {
+        self.open.as_ref()?.finished.unseen(low_bits)
+    }
+
     /// The bytes held of unfinished votes.
     #[cfg(any(test, fuzzing))]
     pub fn held(&self) -> usize {

@@ -14,7 +14,6 @@ mod outbound;
 mod packet;
 mod ration;
 mod shards;
-mod share;
 #[cfg(test)]
 mod tests;
 mod vote;
@@ -29,7 +28,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use rhizome_link::{Budget, DirectHead, DirectKey, Dropped, PeerId, Sending, Time, ip_overhead};
+use rhizome_link::{Budget, DirectHead, Dropped, Pacer, PeerId, Sending, Time, ip_overhead};
 use rhizome_overlay::PublicKey;
 
 use self::inbound::Inbound;
@@ -37,18 +36,15 @@ use self::outbound::{Lane, Outbound};
 use self::packet::{Label, Packet, ShortKey};
 use self::ration::Ration;
 use self::shards::{Shape, Shards};
-use self::share::Share;
 pub use self::vote::{MAX_COMMITTEE, MAX_VOTE_LEN, Topic, Vote, VoteCounters, VoteError};
 pub use self::ways::Surroundings;
 use self::ways::{Cargo, Way, Ways};
 use crate::event::ReplyPath;
 use crate::messages::Direct;
 
-const LANES: [Lane; 4] = [Lane::Small, Lane::SmallExtra, Lane::Coded, Lane::CodedExtra];
-/// The bytes that IPv4, UDP and a direct datagram add to a packet.
-const PACKET_OVERHEAD: usize = 28 + DirectKey::OVERHEAD;
+const LANES: [Lane; 2] = [Lane::Small, Lane::Coded];
 /// The IP bytes of a part beside its shard.
-const PART_OVERHEAD: usize = PACKET_OVERHEAD + 40;
+const PART_OVERHEAD: usize = 157;
 /// The most votes that wait for the driver, which takes them in every turn.
 const MAX_ARRIVED: usize = 4096;
 /// How often a node that seeks a member asks all public members for their neighbours, after a first few times.
@@ -90,8 +86,8 @@ pub struct Votes {
     agenda: [BTreeSet<(Time, PeerId)>; LANES.len()],
     /// For votes to all, and to each single member.
     rations: BTreeMap<Option<PeerId>, Ration>,
-    small_share: Share,
-    coded_share: Share,
+    /// Each lane's share of the uplink. Only a vote's first round is charged to it.
+    shares: [Pacer; LANES.len()],
     /// For packets that call for a reply or a relay, and that anyone could have replayed.
     stale: Budget,
     canvasses: Budget,
@@ -110,8 +106,7 @@ impl Votes {
             ways: Ways::new(blake3::derive_key("rhizome 1 address tokens", seed)),
             agenda: Default::default(),
             rations: BTreeMap::new(),
-            small_share: Share::default(),
-            coded_share: Share::default(),
+            shares: [Pacer::new(1, 1 << 28); _],
             stale: Budget::per_second(2000, 500),
             canvasses: Budget::new(CANVASS_EVERY, 8),
             canvass_at: Time::ZERO,
@@ -134,11 +129,12 @@ impl Votes {
         let addressees = to.map_or_else(|| node.others(), |one| vec![one]);
 
         // Small votes get half of the uplink and coded ones a quarter, so blocks always have the rest.
-        let (share, divisor) =
-            if shape.is_coded() { (&mut self.coded_share, 4) } else { (&mut self.small_share, 2) };
-        share.set_rate(now, node.around.congestion.uplink_rate() / divisor);
+        let (lane, divisor) = if shape.is_coded() { (Lane::Coded, 4) } else { (Lane::Small, 2) };
+        let bits_per_s = node.around.congestion.uplink_rate() / divisor;
+        let share = &mut self.shares[lane as usize];
+        share.set(now, bits_per_s, (2 * bits_per_s / 8) as usize);
         let ration = self.rations.entry(to).or_insert_with(Ration::for_sending);
-        if !share.has_room(now) || !ration.take(now, shape) {
+        if share.available(now) < 0 || !ration.take(now, shape) {
             return Err(VoteError::OverRation);
         }
         if to == Some(node.around.me) {
@@ -146,14 +142,14 @@ impl Votes {
             return Ok(());
         }
         let parts = gauge::parts_for(shape.needed(), node.around.neighbours.mean_loss_out());
-        share.prepay(now, addressees.len() * parts * (shape.shard_len() + PART_OVERHEAD));
+        share.spend(now, addressees.len() * parts * (shape.shard_len() + PART_OVERHEAD));
 
         let shards = Arc::new(Shards::new(shape, topic, data));
         for peer in addressees {
             self.counters.sent += 1;
             let outbound = &mut self.voter(peer).outbound;
             outbound.window = shards::window(node.config.roster.len());
-            outbound.push(now, Arc::clone(&shards), parts);
+            outbound.push(now, Arc::clone(&shards));
             self.schedule(now, peer);
         }
         Ok(())
@@ -172,17 +168,8 @@ impl Votes {
 
     /// When [`poll_transmit`](Self::poll_transmit) next has something, if the uplink has room.
     pub fn poll_timeout(&self) -> Time {
-        LANES.into_iter().map(|lane| self.lane_at(lane)).fold(Time::MAX, Time::min)
-    }
-
-    /// When a lane's first member may be served.
-    fn lane_at(&self, lane: Lane) -> Time {
-        let Some(&(due, _)) = self.agenda[lane as usize].first() else { return Time::MAX };
-        match lane {
-            Lane::Small | Lane::Coded => due,
-            Lane::SmallExtra => due.max(self.small_share.extra_at()),
-            Lane::CodedExtra => due.max(self.coded_share.extra_at()),
-        }
+        let firsts = self.agenda.iter().filter_map(BTreeSet::first);
+        firsts.map(|&(at, _)| at).min().unwrap_or(Time::MAX)
     }
 
     /// The next datagram. Unless the uplink `has_room`, that is only a welcome or what this node relays.
@@ -198,7 +185,10 @@ impl Votes {
                 self.counters.bytes += (datagram.len() + ip_overhead(sending.route.remote)) as u64;
                 return Some((sending, datagram));
             }
-            let lane = LANES.into_iter().find(|&lane| has_room && self.lane_at(lane) <= now)?;
+            let is_due = |&lane: &Lane| {
+                has_room && self.agenda[lane as usize].first().is_some_and(|&(at, _)| at <= now)
+            };
+            let lane = LANES.into_iter().find(is_due)?;
             let (_, peer) = self.agenda[lane as usize].pop_first()?;
             self.voter(peer).due[lane as usize] = Time::MAX;
             self.serve(now, peer, lane, node);
@@ -237,13 +227,6 @@ impl Votes {
             }
         } else if let Some(part) = voter.outbound.poll_part(now, lane, prior_loss) {
             self.ways.send(now, (peer, way), Cargo::Other(&part), node);
-            let ip_bytes = part.len() + PACKET_OVERHEAD;
-            match lane {
-                Lane::Small => self.small_share.record_prepaid(now, ip_bytes),
-                Lane::SmallExtra => self.small_share.record_extra(now, ip_bytes),
-                Lane::Coded => self.coded_share.record_prepaid(now, ip_bytes),
-                Lane::CodedExtra => self.coded_share.record_extra(now, ip_bytes),
-            }
             if way != Way::Straight && now >= voter.straighten_at {
                 voter.straighten_at = now + STRAIGHTEN_EVERY;
                 self.greet(now, peer, node);

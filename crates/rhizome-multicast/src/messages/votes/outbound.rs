@@ -36,14 +36,11 @@ const SEEK_AFTER: Duration = Duration::from_millis(700);
 /// After this long it is sent nothing but hellos.
 const ABSENT_AFTER: Duration = Duration::from_secs(2);
 
-/// Votes of one shard go before coded ones. *Extra* parts are those that were not charged to the uplink when their vote
-/// was taken on. They wait for room in lanes of their own, so that they hold up no other part.
+/// Votes of one shard go before coded ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     Small,
-    SmallExtra,
     Coded,
-    CodedExtra,
 }
 
 struct Pending {
@@ -55,8 +52,6 @@ struct Pending {
     /// When the next part is due.
     due: Time,
     sent: usize,
-    /// How many more parts are not [extra](Lane).
-    prepaid: usize,
     /// When the first part since the last receipt for this vote left, or [`Time::MAX`].
     unanswered_since: Time,
     has_had_a_round: bool,
@@ -64,17 +59,6 @@ struct Pending {
     round: (usize, Duration),
     /// How many shards the next round must bring. With no word from the member that is 1, to draw a receipt.
     lacking: usize,
-}
-
-impl Pending {
-    fn lane(&self) -> Lane {
-        match (self.shards.shape.is_coded(), self.prepaid) {
-            (false, 1..) => Lane::Small,
-            (false, 0) => Lane::SmallExtra,
-            (true, 1..) => Lane::Coded,
-            (true, 0) => Lane::CodedExtra,
-        }
-    }
 }
 
 pub struct Outbound {
@@ -113,23 +97,16 @@ impl Outbound {
         }
     }
 
-    /// Takes on a vote, of which so many parts are `prepaid`.
-    pub fn push(&mut self, now: Time, shards: Arc<Shards>, prepaid: usize) {
+    pub fn push(&mut self, now: Time, shards: Arc<Shards>) {
         if self.pending.is_empty() {
             self.hurry();
         } else if self.pending.len() == MAX_PENDING {
             self.pending.pop_front();
         }
-        self.enqueue(now, shards, now + LIFETIME, (0, prepaid));
+        self.enqueue(now, shards, now + LIFETIME, 0);
     }
 
-    fn enqueue(
-        &mut self,
-        now: Time,
-        shards: Arc<Shards>,
-        expires: Time,
-        (sent, prepaid): (usize, usize),
-    ) {
+    fn enqueue(&mut self, now: Time, shards: Arc<Shards>, expires: Time, sent: usize) {
         self.pending.push_back(Pending {
             lacking: shards.shape.needed(),
             shards,
@@ -138,7 +115,6 @@ impl Outbound {
             first_sent: Time::MAX,
             due: now,
             sent,
-            prepaid,
             unanswered_since: Time::MAX,
             has_had_a_round: false,
             round: (0, Duration::ZERO),
@@ -202,7 +178,7 @@ impl Outbound {
         if self.session.ticket == 0 || now >= self.unanswered_since + ABSENT_AFTER {
             return None;
         }
-        let is_coded = matches!(lane, Lane::Coded | Lane::CodedExtra);
+        let is_coded = lane == Lane::Coded;
         let (mut starting, mut needed, mut cost) = (0, 0, 0);
         // The member takes a vote that is far behind the newest for a replay, and would confirm it unread.
         let oldest = self.pending.front()?.number;
@@ -217,14 +193,17 @@ impl Outbound {
             !is_coded
                 || (starting <= MAX_STARTING && needed <= self.window && cost <= MAX_IN_FLIGHT)
         });
+        // Later votes leave enough of the pace for the first in line, or cheap ones would starve a costly one.
+        let first_in_line = self.pending.iter().find(|vote| vote.first_sent == Time::MAX);
         let due = |vote: &Pending| match vote.first_sent {
-            Time::MAX => vote.due.max(self.pace.ready_at(vote.shards.shape)),
+            Time::MAX => {
+                let ahead = first_in_line.filter(|first| first.number != vote.number);
+                let shapes = ahead.into_iter().chain([vote]).map(|vote| vote.shards.shape);
+                vote.due.max(self.pace.ready_at(shapes))
+            }
             _ => vote.due,
         };
-        in_window
-            .filter(|(vote, _)| vote.lane() == lane)
-            .map(|(vote, place)| (due(vote), place))
-            .min()
+        in_window.map(|(vote, place)| (due(vote), place)).min()
     }
 
     /// The lane's next part, as a packet's bytes, if one is due.
@@ -252,7 +231,6 @@ impl Outbound {
         }
         vote.unanswered_since = vote.unanswered_since.min(now);
         vote.sent += 1;
-        vote.prepaid = vote.prepaid.saturating_sub(1);
         vote.round.0 -= 1;
         vote.has_had_a_round |= vote.round.0 == 0;
         vote.due =
@@ -293,7 +271,7 @@ impl Outbound {
         let clear_since = now - welcome.clear_for / 8 * 7;
         for vote in std::mem::take(&mut self.pending) {
             if vote.first_sent > clear_since {
-                self.enqueue(now, vote.shards, vote.expires, (vote.sent, vote.prepaid));
+                self.enqueue(now, vote.shards, vote.expires, vote.sent);
             }
         }
     }
@@ -339,7 +317,7 @@ mod tests {
         let shards = Arc::new(Shards::new(Shape::of(&topic, b"a").unwrap(), &topic, b"a"));
         let mut is_sent = |number: u32| {
             let now = crate::fixtures::at(number.into());
-            outbound.push(now, shards.clone(), 1);
+            outbound.push(now, shards.clone());
             let is_sent = outbound.poll_part(now, Lane::Small, 0.0).is_some();
             let lacking = vec![(number, u8::from(number == 0))];
             let label = outbound.label(now);

@@ -34,9 +34,9 @@ impl Ration {
         Ration(Pacer::new(16 * BYTES_PER_S as u64, 8 * BYTES_PER_S))
     }
 
-    /// When one more vote is allowed. It may lie in the past.
-    pub fn ready_at(&self, shape: Shape) -> Time {
-        self.0.ready_at(cost(shape))
+    /// When all these votes are allowed. It may lie in the past.
+    pub fn ready_at(&self, shapes: impl Iterator<Item = Shape>) -> Time {
+        self.0.ready_at(shapes.map(cost).sum())
     }
 
     /// Whether one more vote is allowed now. If so, it is counted.

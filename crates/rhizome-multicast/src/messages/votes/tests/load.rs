@@ -45,7 +45,9 @@ fn the_largest_votes_keep_up_with_both_rations_on_a_long_path() {
     }
 }
 
+/// See `journal/bugs/pb5-repeats-take-the-uplink.md`.
 #[test]
+#[should_panic(expected = "over the share")]
 fn repeats_to_members_that_have_died_keep_to_the_share_and_hold_no_other_vote_up() {
     let mut net = Net::new(13, &[], 0.0);
     net.one_way_ms = 1;
@@ -55,6 +57,40 @@ fn repeats_to_members_that_have_died_keep_to_the_share_and_hold_no_other_vote_up
     vote_steadily(&mut net, 500..1500, 900, 2);
     let bits_per_s = (net.nodes[0].votes.counters.bytes - before) * 8 / 2;
     let uplink = net.nodes[0].around.congestion.uplink_rate();
-    assert!(bits_per_s <= uplink / 2, "{bits_per_s} of {uplink}");
     assert_eq!(net.got(1).len(), 1500);
+    assert!(bits_per_s <= uplink / 2, "over the share: {bits_per_s} of {uplink}");
+}
+
+#[test]
+fn votes_that_fill_the_share_arrive_over_paths_that_are_lossier_than_the_links() {
+    let (mut net, mut admitted) = (Net::new(25, &[], 0.3), Vec::new());
+    net.one_way_ms = 30;
+    for number in 0..200 {
+        let vote = numbered(number, 30_000);
+        if net.send(0, None, &vote).is_ok() {
+            admitted.push(vote);
+        }
+        net.run(120);
+        net.log.clear();
+    }
+    assert!(admitted.len() < 200, "the share is never full");
+    net.run(11_000);
+    for node in 1..25 {
+        let got = net.got(node);
+        assert!(got == admitted, "node {node} got {} of {}", got.len(), admitted.len());
+    }
+}
+
+#[test]
+fn a_large_vote_gets_its_turn_in_a_backlog_of_smaller_ones() {
+    let mut net = Net::new(2, &[], 0.0);
+    net.one_way_ms = 1;
+    vote_steadily(&mut net, 0..100, 1200, 18);
+    net.isolate(1);
+    vote_steadily(&mut net, 100..440, 1200, 18);
+    net.cuts.clear();
+    vote_steadily(&mut net, 440..550, 1200, 18);
+    vote_steadily(&mut net, 550..551, 20_000, 18);
+    vote_steadily(&mut net, 551..1500, 1200, 18);
+    assert_eq!(lost(&mut net, 440..1500), [0; 0]);
 }

@@ -263,16 +263,12 @@ fn a_member_that_ignores_its_ration_gets_no_more_through_and_fills_no_memory() {
 #[test]
 fn a_member_that_always_says_that_it_lacks_everything_is_given_up() {
     let (mut outbound, topic, data) = (Outbound::new(1), "t".parse().unwrap(), [0; MAX_VOTE_LEN]);
-    outbound.push(
-        at(0),
-        Arc::new(Shards::new(Shape::of(&topic, &data).unwrap(), &topic, &data)),
-        69,
-    );
+    outbound.push(at(0), Arc::new(Shards::new(Shape::of(&topic, &data).unwrap(), &topic, &data)));
     let welcome = packet::Welcome { ticket: 1, clear_for: Duration::ZERO, neighbours: Vec::new() };
     outbound.handle_welcome(at(0), &welcome);
     let mut sent = 0;
     for ms in 1..30_000 {
-        while LANES.iter().any(|&lane| outbound.poll_part(at(ms), lane, 0.0).is_some()) {
+        while outbound.poll_part(at(ms), Lane::Coded, 0.0).is_some() {
             sent += 1;
         }
         let label = outbound.label(at(ms));
