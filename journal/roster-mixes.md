@@ -146,3 +146,27 @@ Seeds 0 to 1,039 on 77238ca7, simulated: 155,987 confirmed blocks, 2,874 handove
 | A false or silent gap, two successors, pruning within the window, or a refused roster that is in force | 0 |
 
 Another 10 were flagged as ready without a file. The four that were traced were all the second wrong guess.
+
+### With the cures
+
+800 seeds on a draft of the cures showed no loss, but three stalls that "a waiting header excuses nothing" had brought or laid bare. 5706153f mends them:
+
+- The gate dropped an ignored header while it asked the neighbours again, and so asked for ever.
+- An inherited block counted as missing, although its header was never shown to the judge.
+- [Confirmed blocks found no place](bugs/confirmed-block-finds-no-place.md).
+
+The first two have no scripted test. Two scripts for the first passed without the fix, so only its seed showed that the fix works. That of the second is argued.
+
+**Seeds 4,000 to 4,999 on 92575136,** simulated: 160,493 confirmed blocks, 2,771 handovers, 161 refoundings, 381 replaced disks, and 43,714 repeated `PUT`s.
+
+| Breach | Seeds of 1,000 |
+|---|--:|
+| Two 201s, a block without a custodian, "healthy" too soon, a false 404, a false or silent gap, or a pruned accepted block | 0 |
+| "Ready" without a block that the node never delivered | 0 |
+| "Ready" without the file of a delivered block. The fault was the model's, which read a second copy of an abandoned block. It now loses both. | 1 |
+| A 409 for confirmed bytes, at the node that gave their 201 | 0 |
+| [The same at a node with no record of it](bugs/wiped-producer-refuses-confirmed-bytes.md) | 27 |
+| [A 409 at an undisputed height](bugs/handover-shuts-an-early-block.md) | 1 |
+| A stall, each of [a node whose pins do not deliver a block](bugs/pins-starve-a-follower.md) | 6 |
+
+The main test fails on every kind of breach but the three in its `OPEN`, which have scripted expected failures. Stalls are sorted by what the unready nodes lack, so another stall that coincides with an open one could pass for it.

@@ -226,3 +226,18 @@ fn a_confirmed_block_that_is_put_again_is_confirmed_although_witnesses_have_canc
     net.run(3000);
     assert_eq!(put_again(&mut net, 0, 1), "Ok(())");
 }
+
+/// See `journal/bugs/handover-shuts-an-early-block.md`.
+#[test]
+#[should_panic = "a 409 at an undisputed height"]
+fn a_block_beyond_the_horizon_during_a_handover_is_confirmed_afterwards() {
+    let mut net = running(5, staked(5, 0..3));
+    confirm_all(&mut net, 1..=30);
+    net.stop(2);
+    net.tell(0..5, 0);
+    assert_eq!(net.publish(0, 31, bytes(31, 1000, 0)), Ok(()));
+    net.reload(&staked(5, 3..5));
+    assert!(net.run_until(60_000, |net| (3..5).all(|node| is_in_office(net, node))));
+    net.tell(0..5, 31);
+    assert!(!net.confirm(0, 31).is_ruled_out, "a 409 at an undisputed height");
+}

@@ -344,6 +344,7 @@ impl Disk {
         self.unfinished.remove(&height);
         self.archive.retain(|name, _| name.height.0 != height);
         self.inherited.retain(|name, _| name.height.0 != height);
+        self.set_aside.retain(|name, _| name.height.0 != height);
     }
 
     fn file(&self, name: BlockName) -> Option<&Block> {

@@ -25,8 +25,8 @@ impl Story {
         let witnesses = &weights.witnesses() & &self.running();
         let holders =
             Nodes::from_iter(witnesses.into_iter().filter(|&one| disk(one).has_file(name)));
-        let has_header = this.mesh.as_ref()?.header(name.height).is_some();
-        if height <= this.disk.floor || has_header || holders.is_empty() {
+        if height <= this.disk.floor || self.has_delivered_file(node, height) || holders.is_empty()
+        {
             return None;
         }
         let withholds = |&pin: &usize| self.has_waived(pin, name) || height <= disk(pin).floor;
@@ -34,6 +34,7 @@ impl Story {
             return Some(Breach::StarvedByPins);
         }
         let is_passed_over = self.clients[node].position >= Some(height)
+            && this.mesh.as_ref()?.header(name.height).is_none()
             && !this.disk.entered.iter().any(|span| span.contains(&name.height));
         let is_split =
             !weights.is_most(&holders) && !weights.is_most(&(&self.running() - &holders));
