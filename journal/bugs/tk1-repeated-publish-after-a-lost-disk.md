@@ -10,4 +10,4 @@
 
 **Test.** `a_publish_that_is_repeated_after_the_producer_has_lost_its_disk_takes_one_height` in `crates/rhizome/tests/processes/commands.rs`.
 
-**Cost.** A producer that has reached no majority since its start signs only with `--height`.
+**Cost.** A producer that has reached no majority since its start signed only with `--height`, until [TL2](tl2-publish-needs-a-majority.md).

@@ -167,11 +167,17 @@ impl<B: Backend> Mesh<B> {
         disowned
     }
 
-    /// Whether the node has caught up since its start, and has delivered each block of its own that is on its way.
+    /// Whether the node has caught up as far as it can, and has delivered each block of its own that is on its way.
     /// Unlike [`readiness`](Self::readiness), this stays true while the node is cut off.
     pub fn has_own_blocks(&self, now: Time) -> Result<(), NotReady> {
         if !self.has_caught_up() {
-            self.readiness(now)?;
+            match self.readiness(now) {
+                // A producer may be allowed to sign without a majority, and can then learn only what its neighbours have.
+                Err(NotReady::OutOfTouch { .. } | NotReady::NoEpoch | NotReady::NoNeighbours) => {
+                    self.synced(now)?
+                }
+                readiness => readiness?,
+            }
         }
         let me = self.multicast.config.identity.key();
         let coming = self.table.newest_first().filter(|entry| {

@@ -38,7 +38,7 @@ pub struct NodeHost {
     denials: Denials,
     requests: Requests,
     streams: Streams,
-    chain: Chain,
+    pub chain: Chain,
     objection: Objection,
     stall: Stall,
     /// The callers who wait for copies, of as many heights as `chain` waits for.

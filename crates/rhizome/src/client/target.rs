@@ -14,6 +14,7 @@ use super::Client;
 use super::address::Address;
 use super::answer::{Expected, Refusal, parse};
 use super::connection::Connection;
+use crate::options::switch;
 
 const GIVE_TOKEN: &str =
     "give `--api-token-file` with the node's token, or `--config` with its settings";
@@ -80,6 +81,7 @@ impl Target {
         let is_settled =
             client.config.is_some() && api.as_ref().is_some_and(|api| api.token.is_some());
         let in_variable = variable("RHIZOME_API_TOKEN_FILE").filter(|_| !is_settled);
+        let is_open = env::var("RHIZOME_API_OPEN").ok().and_then(|text| switch(&text).ok());
         let token = match client.api_token_file.clone().or(in_variable.map(PathBuf::from)) {
             Some(file) => {
                 let text = fs::read_to_string(&file)
@@ -88,7 +90,7 @@ impl Target {
             }
             None => api.and_then(|api| match api.token {
                 Some(text) => Some(Token { text, source: Source::Setting }),
-                None if api.open => None,
+                None if is_open.unwrap_or(api.open) => None,
                 None => {
                     let (text, owner) = api.own_token.or_spare().read_with_owner().ok()?;
                     Some(Token { text, source: Source::DataDir { owner } })

@@ -132,20 +132,20 @@ struct Past {
 impl Past {
     /// Waits until the node has caught up, and has the newest block in its log.
     fn of(client: &Client, needs_bytes: bool) -> anyhow::Result<Self> {
-        let read = |newest| {
-            let published = await_earlier(|| client.get("/v1/published"))?;
-            anyhow::Ok(Self { published, status: client.status()?, newest })
+        let published = || await_earlier(|| client.get("/v1/published"));
+        // The status of a node that has not caught up lacks the newest heights.
+        published()?;
+        let status = client.status()?;
+        let is_held = status.heights.last().map(|&(_, last)| last) == status.newest_height;
+        let newest = match status.newest_height.filter(|_| needs_bytes || !is_held) {
+            None => Vec::new(),
+            Some(height) => match await_earlier(|| client.block(height, None)) {
+                Err(error) if Refusal::is_final(&error) => Vec::new(),
+                answer => answer?,
+            },
         };
-        let past = read(Vec::new())?;
-        let is_held =
-            past.status.heights.last().map(|&(_, last)| last) == past.status.newest_height;
-        let Some(newest) = past.status.newest_height.filter(|_| needs_bytes || !is_held) else {
-            return Ok(past);
-        };
-        match await_earlier(|| client.block(newest, None)) {
-            Err(error) if Refusal::is_final(&error) => Ok(past),
-            answer => read(answer?),
-        }
+        // The list comes last, or the status could count a block that the list lacks.
+        Ok(Self { published: published()?, status, newest })
     }
 }
 

@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Output, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rhizome_mesh::{Roster, Schedule};
 use rhizome_node::{Config, Entry};
@@ -397,8 +398,13 @@ fn a_publish_whose_outcome_is_open_names_its_height() {
         });
         let mut publish = rhizome(["publish", "--api", &address.to_string()]);
         assert_refused(publish.arg(dir.path().join("block")), "give `--height 2`");
-        let requests =
-            ["GET /v1/published", "GET /v1/status", "GET /v1/identity", "PUT /v1/blocks/2"];
+        let requests = [
+            "GET /v1/published",
+            "GET /v1/status",
+            "GET /v1/published",
+            "GET /v1/identity",
+            "PUT /v1/blocks/2",
+        ];
         assert_eq!(heard.requests(), requests);
     }
 }
@@ -469,6 +475,48 @@ fn a_publish_that_is_repeated_after_the_producer_has_lost_its_disk_takes_one_hei
         assert!(said.starts_with(&format!("{{\"height\":{height},")), "{said}");
         node.await_ready();
     }
+}
+
+#[test]
+fn a_publish_finds_its_bytes_in_a_block_that_is_delivered_between_its_reads() {
+    let network = Network::ready(1);
+    let (node, file) = (&network.nodes[0], network.dir.path().join("block"));
+    fs::write(&file, "x").unwrap();
+    assert_eq!(node.publish(1, b"x").status, 201);
+    node.await_ready();
+    let event = serde_json::to_string(&node.stream(None).entry()).unwrap();
+    let status = String::from_utf8(node.get("/v1/status").body).unwrap();
+    let (address, is_delivered) = (addresses(1).next().unwrap(), AtomicBool::new(false));
+    let heard = listen(address, move |head, _| match head.split(' ').nth(1).unwrap() {
+        "/v1/status" => {
+            is_delivered.store(true, Ordering::Relaxed);
+            page("200 OK", "application/json", &status)
+        }
+        "/v1/published" => {
+            let listed = if is_delivered.load(Ordering::Relaxed) { event.as_str() } else { "" };
+            page("200 OK", "application/json", &format!("[{listed}]"))
+        }
+        _ => page("404 Not Found", "text/html", ""),
+    });
+    rhizome(["publish", "--api", &address.to_string()]).arg(&file).output().unwrap();
+    assert_eq!(heard.requests().last().unwrap(), "PUT /v1/blocks/1");
+}
+
+#[test]
+fn a_restarted_producer_that_needs_no_majority_publishes_without_a_height() {
+    let network = Network::laid_out(8, |layout| layout.nodes[0].settings.publish_copies = Some(0));
+    let mut network = network.start();
+    network.spread([1]);
+    network.nodes[4..].iter_mut().for_each(Node::kill);
+    network.nodes[0].end(Signal::TERM);
+    network.nodes[0].start();
+    let file = network.dir.path().join("block");
+    fs::write(&file, block(2)).unwrap();
+    let said = eventually("the block is signed", || {
+        let output = client(&network.nodes[0], &["publish"]).arg(&file).output().unwrap();
+        output.status.success().then_some(output)
+    });
+    assert!(said.stdout.starts_with(b"{\"height\":2,"), "{said:?}");
 }
 
 #[test]

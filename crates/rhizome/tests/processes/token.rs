@@ -12,7 +12,7 @@ use crate::bad_input::assert_refused;
 use crate::commands::{client, text};
 use crate::network::{Network, Node, block, rhizome};
 use crate::proxy::read_request;
-use crate::python::{client_at, lacks_python};
+use crate::python::{client_at, lacks_python, run_with_client};
 
 fn token(node: &Node) -> String {
     fs::read_to_string(node.path("api-token")).unwrap()
@@ -201,4 +201,45 @@ fn a_spare_token_that_has_been_replaced_does_not_come_back() {
         spare
     });
     assert_ne!(first, second);
+}
+
+#[test]
+fn a_leftover_token_keeps_no_client_from_a_node_that_the_variable_has_opened() {
+    let mut network = Network::ready(1);
+    let node = &mut network.nodes[0];
+    node.end(Signal::TERM);
+    let config = node.files.config.clone();
+    let variables = [("RHIZOME_API_OPEN", "Yes"), ("RHIZOME_CONFIG", config.to_str().unwrap())];
+    node.start_as(node.command().envs(variables));
+    let status = text(rhizome(["status", "--json"]).envs(variables));
+    assert!(status.contains(&node.files.key.to_string()));
+    if !lacks_python() {
+        let mut python = client_at(&node.files.api.to_string());
+        assert_eq!(text(python.arg("evidence").envs(variables)).trim(), "[]");
+    }
+}
+
+#[test]
+fn the_python_archive_waits_while_its_token_is_being_changed() {
+    let network = Network::ready(1);
+    let node = &network.nodes[0];
+    let (address, file) = (node.files.api, node.path("api-token"));
+    run_with_client(&format!(
+        "
+file = client.Path({file:?})
+token = file.read_text()
+client.time.sleep = lambda _: file.write_text(token)
+class Answered(Exception): pass
+for given, change in (None, file.unlink), (file, lambda: file.write_text('0' * 64)):
+    def events(stream):
+        change()
+        yield 'wanted', dict(height=1, hash='a' * 64)
+        raise Answered
+    client.events = events
+    try:
+        client.Node('{address}', given).serve_archive(lambda height, hash: None)
+    except Answered:
+        assert file.read_text() == token
+"
+    ));
 }
