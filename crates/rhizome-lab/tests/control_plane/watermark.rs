@@ -4,6 +4,8 @@ use std::num::NonZeroU64;
 
 use rhizome_mesh::{Height, Positions, Schedule};
 
+use crate::custody::confirm_all;
+use crate::epochs::staked;
 use crate::net::{Net, Node, TURNS, bytes, members, roster};
 use crate::{chain, range};
 
@@ -180,6 +182,31 @@ fn gaps_begin_at_the_height_at_which_the_roster_says_that_the_chain_does() {
     net.start(3);
     net.run(6000);
     assert_eq!([2, 3].map(|node| net.nodes[node].disk.gaps.clone()), [vec![], vec![(4, 15)]]);
+}
+
+/// Open: see `journal/bugs/b29-first-height-hides-confirmed-blocks.md`.
+#[test]
+#[should_panic(expected = "confirmed blocks have neither a delivery nor a gap")]
+fn an_empty_node_reports_the_pruned_blocks_below_its_rosters_first_height_as_a_gap() {
+    let reports_the_gap = |first| {
+        let mut net = Net::new(7, staked(7, 2..6));
+        net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 8);
+        net.start_all();
+        confirm_all(&mut net, 1..=20);
+        net.run(10_000);
+        assert!(net.nodes.iter().all(|node| node.disk.blocks.range(..=3).next().is_none()));
+        let first = NonZeroU64::new(first).unwrap();
+        net.wipe(6);
+        net.nodes[6].config.roster = staked(7, 2..6).with_first_height(first).into();
+        net.start(6);
+        assert!(net.run_until(30_000, |net| net.is_ready(6)));
+        confirm_all(&mut net, 21..=40);
+        net.run(10_000);
+        assert_eq!(net.undelivered(6, 33..=40), 0);
+        (1..=3).all(|height| net.nodes[6].disk.is_gap(height))
+    };
+    assert!(reports_the_gap(1));
+    assert!(reports_the_gap(4), "confirmed blocks have neither a delivery nor a gap");
 }
 
 #[test]

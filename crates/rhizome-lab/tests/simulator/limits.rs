@@ -265,3 +265,38 @@ fn a_delay_that_rises_under_load_stalls_no_block() {
 fn a_delay_that_rises_under_load_makes_no_block_late() {
     assert_kept("on-time", &["detour"]);
 }
+
+/// See `journal/bugs/j3-large-block-stands-still.md`.
+#[test]
+#[should_panic(expected = "broke stable")]
+fn blocks_that_need_over_four_seconds_of_the_uplink_get_four_fifths_of_its_rate() {
+    let large = scenario(
+        "nodes = 4\nblocks = 3\nwarmup_s = 8\nmbit = 50\ntold = 'caps'\nlinks.loss = 0.2
+         block_sizes = [33554432]\nblock_intervals_s = [0.1]",
+    );
+    assert_never_broken("stable", on_seeds_up_to(3, large));
+}
+
+/// See `journal/bugs/cp2-catch-up-starves-live-blocks.md`.
+#[test]
+#[should_panic(expected = "broke recovers")]
+fn a_node_that_is_short_of_cpu_gets_live_blocks_on_time_while_it_catches_up() {
+    let wiped = scenario(
+        "nodes = 5\nblocks = 40\nwarmup_s = 8\nlinks.loss = 0.1
+         group = [{ among = 'node:4', cores = 0.08 }]
+         fault = [{ do = 'kill', nodes = 'node:4', disk = 'empty', at_s = 49.5, for_s = 0.2 }]",
+    );
+    assert_never_broken("recovers", on_seeds_up_to(3, wiped));
+}
+
+/// See `journal/bugs/cp5-loss-during-a-shortage-cuts-rates.md`.
+#[test]
+#[should_panic(expected = "broke on-time")]
+fn random_loss_that_begins_during_a_shortage_of_cpu_makes_no_block_late() {
+    let crowded = scenario(
+        "nodes = 6\nblocks = 15\nwarmup_s = 8\nmbit = 1000\ncores = 0.9\nlinks.loss = 0
+         group = [{ among = 'all', city = 'Paris' }]
+         fault = [{ do = 'links', at_s = 6.1, set = { loss = 0.1 } }]",
+    );
+    assert_never_broken("on-time", on_seeds_up_to(3, crowded));
+}

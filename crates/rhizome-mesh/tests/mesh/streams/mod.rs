@@ -2,6 +2,7 @@
 
 mod abuse;
 mod hostile;
+mod limits;
 mod net;
 mod random;
 

@@ -9,8 +9,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rhizome_mesh::wire::{Frame, frames_in};
 use rhizome_mesh::{
-    Block, BlockHash, BlockName, Equivocation, Event, Height, Member, Mesh, Recovered, Ristretto,
-    Roster, Schedule, SignedHeader, StreamId, Time,
+    Block, BlockHash, BlockName, Config, Equivocation, Event, Height, Member, Mesh, Recovered,
+    Ristretto, Roster, Schedule, SignedHeader, StreamId, Time,
 };
 
 use crate::{address, config, identity};
@@ -23,7 +23,6 @@ pub const OTHER: usize = 1;
 pub const FAR: usize = 4;
 /// What a client builds in a millisecond.
 const PART: usize = 10_007;
-const DELAY_MS: u64 = 5;
 const SYNC_MS: u64 = 3;
 
 pub fn block(seed: u64, len: usize) -> Bytes {
@@ -46,13 +45,38 @@ pub struct Host {
     syncing: VecDeque<(u64, Event)>,
 }
 
+#[derive(Clone, Copy)]
+pub struct Setup {
+    pub seed: u64,
+    pub loss: f64,
+    pub delay_ms: u64,
+    pub mtu: usize,
+    /// The longest datagram that passes to or from [`FAR`].
+    pub far_datagram_len: usize,
+    /// Each node's ceiling, up and down.
+    pub mbit: u32,
+    pub retain_blocks: usize,
+}
+
+pub const USUAL: Setup = Setup {
+    seed: 1,
+    loss: 0.0,
+    delay_ms: 5,
+    mtu: 1500,
+    far_datagram_len: usize::MAX,
+    mbit: 300,
+    retain_blocks: 8,
+};
+
 pub struct Net {
     pub roster: Arc<Roster>,
     pub meshes: Vec<Mesh<Ristretto>>,
     pub hosts: Vec<Host>,
     /// This node gets no header frames.
     pub deaf: Option<usize>,
-    loss: f64,
+    /// The bytes of the datagrams that have reached each node.
+    pub received: [usize; NODES],
+    setup: Setup,
     ms: u64,
     rng: SmallRng,
     in_flight: VecDeque<(u64, usize, usize, Vec<u8>)>,
@@ -60,20 +84,26 @@ pub struct Net {
 
 impl Net {
     pub fn new(loss: f64) -> Net {
+        Net::with(Setup { loss, ..USUAL })
+    }
+
+    pub fn with(setup: Setup) -> Net {
+        let mtu = setup.mtu;
         let member = |node| match node {
-            PRODUCER | OTHER => Member::producer(&identity(node), address(node), 1500).unwrap(),
+            PRODUCER | OTHER => Member::producer(&identity(node), address(node), mtu).unwrap(),
             _ => Member::relay(&identity(node), address(node)),
         };
         let members = (0..NODES).map(member).collect();
-        let roster = Arc::new(Roster::new("test", 1500, 8 << 20, Schedule::Any, members).unwrap());
+        let roster = Arc::new(Roster::new("test", mtu, 8 << 20, Schedule::Any, members).unwrap());
         let (hosts, rng) =
-            ((0..NODES).map(|_| Host::default()).collect(), SmallRng::seed_from_u64(1));
+            ((0..NODES).map(|_| Host::default()).collect(), SmallRng::seed_from_u64(setup.seed));
         let mut net = Net {
             roster,
             meshes: vec![],
             hosts,
             deaf: None,
-            loss,
+            received: [0; NODES],
+            setup,
             ms: 0,
             rng,
             in_flight: VecDeque::new(),
@@ -93,8 +123,13 @@ impl Net {
             segments: host.segments.values().map(|it| it.as_bytes().to_vec().into()).collect(),
             ..Recovered::default()
         };
-        let mut mesh =
-            Mesh::new(now, config(node, &self.roster), recovered, self.rng.random()).unwrap();
+        let config = Config {
+            uplink_mbit: Some(self.setup.mbit),
+            downlink_mbit: Some(self.setup.mbit),
+            retain_blocks: self.setup.retain_blocks,
+            ..config(node, &self.roster)
+        };
+        let mut mesh = Mesh::new(now, config, recovered, self.rng.random()).unwrap();
         mesh.set_position(now, Height(1));
         mesh
     }
@@ -174,6 +209,7 @@ impl Net {
     }
 
     fn receive(&mut self, from: usize, to: usize, mut datagram: Vec<u8>) {
+        self.received[to] += datagram.len();
         let now = self.now();
         let Some((peer, number, payload)) = self.meshes[to].open(now, address(from), &mut datagram)
         else {
@@ -215,10 +251,12 @@ impl Net {
         while let Some(transmit) = mesh.poll_transmit(now, &mut out) {
             let to = (0..NODES).find(|&other| address(other) == transmit.to).unwrap();
             let is_linked = ![(PRODUCER, FAR), (FAR, PRODUCER)].contains(&(node, to));
+            let Setup { loss, delay_ms, far_datagram_len, .. } = self.setup;
             let passed = out
                 .chunks(transmit.segment_size)
-                .filter(|_| is_linked && !self.rng.random_bool(self.loss));
-            self.in_flight.extend(passed.map(|one| (self.ms + DELAY_MS, node, to, one.to_vec())));
+                .filter(|one| ![node, to].contains(&FAR) || one.len() <= far_datagram_len)
+                .filter(|_| is_linked && !self.rng.random_bool(loss));
+            self.in_flight.extend(passed.map(|one| (self.ms + delay_ms, node, to, one.to_vec())));
         }
     }
 }
