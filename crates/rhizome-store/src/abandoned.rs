@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::atomic::Ordering;
 
 use bytes::{Buf, Bytes};
 use rhizome_mesh::BlockName;
@@ -21,7 +22,7 @@ const MAX_BLOCKS: usize = 4096;
 const MAX_MARK_BYTES: usize = 4096;
 
 /// The blocks that are marked among these files, by height.
-pub(super) fn marked(files: &[(String, u64)]) -> BTreeMap<u64, BlockName> {
+fn marked(files: &[(String, u64)]) -> BTreeMap<u64, BlockName> {
     let stems = files.iter().filter_map(|(file, _)| file.strip_suffix(ENDING));
     stems.filter_map(rivals::parse_file_name).map(|name| (name.height.0, name)).collect()
 }
@@ -31,8 +32,21 @@ fn mark_name(name: BlockName) -> String {
 }
 
 impl Store {
+    /// Takes in the marks among the files of a start. The settings may have shrunk, so there stays room for the marked
+    /// blocks, or for the window if that is larger. Their sum would grow with every start.
+    pub(super) fn find_abandoned(&self, files: &[(String, u64)]) {
+        let (marked, mut abandoned, mut window) = (marked(files), 0, 0);
+        for (file, len) in files {
+            let Ok(height) = file.parse() else { continue };
+            abandoned += marked.get(&height).map_or(0, |_| *len);
+            window += self.ledger().own(height).map_or(0, |_| *len);
+        }
+        self.room_found.store(window.max(abandoned), Ordering::SeqCst);
+        *self.abandoned.lock() = marked;
+    }
+
     /// Makes sure that no pruning removes a block, if the log has it. The lowest such blocks give way once all take
-    /// more than `room` bytes. Only one thread may call this.
+    /// more than `room` bytes, and more than [the start found](Self::find_abandoned). Only one thread may call this.
     pub fn keep_abandoned(&self, name: BlockName, room: usize) -> io::Result<()> {
         let header = self.ledger().own(name.height.0).cloned();
         let Some(header) = header.filter(|header| header.hash == name.hash) else { return Ok(()) };
@@ -40,7 +54,7 @@ impl Store {
         self.disk.replace(&mark_name(name), &set_aside::encode(header, size, &[]))?;
         self.abandoned.lock().insert(name.height.0, name);
         self.disk.sync_dir(BLOCKS)?;
-        self.limit_abandoned(room as u64)
+        self.limit_abandoned(self.room_found.load(Ordering::SeqCst).max(room as u64))
     }
 
     fn limit_abandoned(&self, room: u64) -> io::Result<()> {

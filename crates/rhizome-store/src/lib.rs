@@ -145,6 +145,8 @@ pub struct Store {
     sound_by_hash: Mutex<BTreeSet<BlockName>>,
     /// The blocks that have marks, by height. No other lock is taken while this is held.
     abandoned: Mutex<BTreeMap<u64, BlockName>>,
+    /// The least room for abandoned blocks, in bytes.
+    room_found: AtomicU64,
     segments: Mutex<Segments>,
     /// The heights whose files may need removing once the floor has passed them.
     leftovers: Mutex<BTreeSet<u64>>,
@@ -209,6 +211,7 @@ impl Store {
             rival_files: Mutex::default(),
             sound_by_hash: Mutex::default(),
             abandoned: Mutex::default(),
+            room_found: AtomicU64::new(0),
             segments: Mutex::default(),
             leftovers: Mutex::default(),
             log_in_doubt: AtomicBool::new(false),
@@ -243,7 +246,7 @@ impl Store {
         let mut found = Found {
             neighbours,
             rates,
-            released: self.remembered_released()?,
+            released: self.remembered_released(),
             was_given_position,
             entered,
             bulletins,
@@ -270,7 +273,7 @@ impl Store {
             inherited.filter(is_lost).map(Header::name).collect()
         };
         self.remove_spent_rivals();
-        *self.abandoned.lock() = abandoned::marked(&files);
+        self.find_abandoned(&files);
         let lengths: BTreeMap<u64, u64> =
             files.into_iter().filter_map(|(name, len)| Some((name.parse().ok()?, len))).collect();
         self.ledger().retain_retired(|height| lengths.contains_key(&height));

@@ -2,7 +2,7 @@
 //!
 //! A node runs on without any of these files, and gives no wrong answer for that. One that is damaged or cannot be
 //! written is logged, and is among [`Store::file_errors`] until it has been written again. One that cannot be read may be intact,
-//! and the node would write over it. So that fails the start, unless the file is only a hint.
+//! so that fails the start if answers rest on it, as on `skips` and `given-position`. The others are hints.
 
 use std::fmt::Display;
 use std::io;
@@ -104,11 +104,11 @@ impl Store {
         self.overwrite(CONFIRMED, [height, !height].map(u64::to_le_bytes).as_flattened())
     }
 
-    pub(super) fn remembered_released(&self) -> io::Result<u64> {
-        Ok(match *self.read_side_file(CONFIRMED, 16, Some)?.as_chunks().0 {
+    pub(super) fn remembered_released(&self) -> u64 {
+        match *self.read_hint(CONFIRMED, 16).as_chunks().0 {
             [height, check] if height == check.map(|byte| !byte) => u64::from_le_bytes(height),
             _ => 0,
-        })
+        }
     }
 
     /// Notes that the host gives positions. The file's presence is the note.
@@ -183,7 +183,8 @@ impl Store {
         self.report(name, format!("the node has started without the file `{name}`: {why}"));
     }
 
-    /// Gives the default for a file that is missing or does not `parse`.
+    /// Gives the default for a file that is missing, cannot be read or does not `parse`. Only `skips` must be read
+    /// if it may be intact, since it holds what the node has promised to others.
     fn read_side_file<T: Default>(
         &self,
         name: &'static str,
@@ -193,8 +194,8 @@ impl Store {
         match Lookup::from(self.disk.read(name, most)).parse(parse) {
             Lookup::Found(value) => return Ok(value),
             Lookup::Absent => {}
-            Lookup::Damaged(error) => self.report_lacking(name, &error),
-            Lookup::Unknown(error) => return Err(unreadable(name, &error)),
+            Lookup::Unknown(error) if name == SKIPS => return Err(unreadable(name, &error)),
+            Lookup::Damaged(error) | Lookup::Unknown(error) => self.report_lacking(name, &error),
         }
         Ok(T::default())
     }

@@ -26,7 +26,6 @@ use rhizome_multicast::time::Timer;
 use rhizome_multicast::transfer::InFlight;
 use rhizome_multicast::uplink::{Outgoing, Transmit};
 use rhizome_trace::{Decision, Quantity, Stage};
-use rhizome_wire::header::SignedHeader;
 
 use crate::bulletins::Bulletins;
 use crate::canvass::Canvasses;
@@ -102,10 +101,7 @@ impl<B: Backend> Mesh<B> {
         };
         mesh.polls.defended.extend(&recovered.defended);
         mesh.apply_roster(now);
-        let found = recovered.held.iter().chain(&recovered.lost).map(SignedHeader::height);
-        for height in found.filter(|&height| height <= recovered.released) {
-            mesh.table.release(height);
-        }
+        mesh.table.release_recovered(&recovered);
         for (header, bytes) in recovered.unfinished {
             let height = header.height();
             if mesh.table.lacks(height) {

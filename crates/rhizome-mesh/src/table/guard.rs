@@ -40,6 +40,19 @@ impl Table {
         }
     }
 
+    /// Releases what the last process had released.
+    ///
+    /// Its mark is the height of an own block, or the one below, and holds because heights are signed in rising order.
+    /// Once that block's key is struck out, lower heights are signed again, so the mark is void.
+    pub fn release_recovered(&mut self, recovered: &Recovered) {
+        let mark = recovered.released;
+        let is_void = self.within(mark..=mark.plus(1)).any(|entry| {
+            self.is_own(&entry.header) && entry.header.fields().producer_in(&self.roster).is_none()
+        });
+        let found = recovered.held.iter().chain(&recovered.lost).map(|header| header.height());
+        found.filter(|&height| height <= mark && !is_void).for_each(|height| self.release(height));
+    }
+
     /// Records that the disk has the bytes that this node signed at a height, even if it then refuses their delivery.
     pub(super) fn record_saved(&mut self, height: Height) {
         if let Some(entry) = self.listed_mut(height) {

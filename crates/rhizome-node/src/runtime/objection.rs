@@ -4,14 +4,29 @@
 //! [defends](rhizome_mesh::Recovered::defended) the blocks until the witnesses show which, or until a reload. Meanwhile
 //! the node is unready, and signs and confirms nothing, so that the chain does not go on without those blocks.
 
+use std::io;
 use std::sync::Arc;
 
 use rhizome_transport::Mesh;
 use tracing::{info, warn};
 
 use super::Shared;
-use crate::NotReady;
 use crate::sans_io::check_none_disowned;
+use crate::store::Store;
+use crate::{Config, NotReady};
+
+/// Keeps this node's own unconfirmed blocks at these heights beside the window. The mesh guards no disowned block, and
+/// the witnesses may close its height without ever having seen it.
+pub fn keep_unconfirmed(config: &Config, store: &Store, disowned: &[u64]) -> io::Result<()> {
+    let names = {
+        let (ledger, me) = (store.ledger(), config.identity.key());
+        let headers = disowned.iter().filter_map(|&height| ledger.own(height));
+        let own = headers.filter(|header| header.producer() == Some(me));
+        Vec::from_iter(own.map(|header| header.name()).filter(|&name| !ledger.is_confirmed(name)))
+    };
+    let room = config.for_transport().for_mesh().most_bytes_abandoned();
+    names.into_iter().try_for_each(|name| store.keep_abandoned(name, room))
+}
 
 /// What a reload would have said of the roster, for as long as that holds.
 pub struct Objection(Option<String>);

@@ -36,3 +36,20 @@ fn the_lowest_abandoned_blocks_give_way_and_leave_no_files() {
     assert_eq!(kept, Vec::from_iter(kept[0]..=300));
     assert_eq!(disk.list("blocks").unwrap().len(), 2 * kept.len());
 }
+
+#[test]
+fn a_start_with_less_room_keeps_the_blocks_that_it_found() {
+    let ((disk, store), name) = (delivered(1..=3), |height| TestBlock::at(height).header.name());
+    drop(store);
+    let store = open(&disk);
+    (1..=3).for_each(|height| store.keep_abandoned(name(height), 700).unwrap());
+    store.prune(3).unwrap();
+    assert!((1..=3).all(|height| store.read_named(name(height)).is_ok()));
+
+    drop(store);
+    let store = open(&disk);
+    TestBlock::at(4).deliver(&store).unwrap();
+    store.keep_abandoned(name(4), 700).unwrap();
+    assert!(store.read_named(name(1)).is_err(), "the room grows with each start");
+    assert!((3..=4).all(|height| store.read_named(name(height)).is_ok()));
+}

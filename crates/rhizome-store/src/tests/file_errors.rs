@@ -38,17 +38,28 @@ fn a_file_that_cannot_be_written_is_shown_until_it_is() {
 }
 
 #[test]
-fn a_file_that_is_cut_short_is_shown_and_not_used_and_one_that_is_unreadable_fails_the_start() {
+fn a_file_that_is_cut_short_is_shown_and_not_used() {
     for name in ["skips", "entered", "bulletins"] {
         let (disk, store) = delivered([]);
         write(&store, name).unwrap();
-        disk.spoil_sectors(name, 0..1);
-        assert!(try_open(&disk).is_err_and(|error| error.to_string().contains(name)));
-        disk.spoil_sectors(name, 0..0);
         disk.tamper(name, |bytes| _ = bytes.pop());
         let (store, found) = try_open(&disk).unwrap();
         assert_shows(&store, name);
         assert_eq!((found.skips.len(), found.entered.len(), found.bulletins.len()), (0, 0, 0));
+    }
+}
+
+#[test]
+fn an_unreadable_hint_is_shown_and_unreadable_skips_fail_the_start() {
+    for name in ["skips", "entered", "bulletins", "confirmed", "neighbours", "rates"] {
+        let (disk, store) = delivered([]);
+        write(&store, name).unwrap();
+        disk.spoil_sectors(name, 0..1);
+        if name == "skips" {
+            assert!(try_open(&disk).is_err_and(|error| error.to_string().contains(name)));
+        } else {
+            assert_shows(&try_open(&disk).unwrap().0, name);
+        }
     }
 }
 

@@ -15,6 +15,21 @@ fn conclusions((store, found): (Store, Found)) -> String {
     format!("{} {:?} {signed:?}", story(&store), Found { neighbours, rates, unfinished, ..found })
 }
 
+/// Fills in the hints that a start says it has gone without.
+fn with_reported_hints((store, mut found): (Store, Found), sound: &FakeDisk) -> (Store, Found) {
+    let (whole, errors) = (try_open(&sound.backup()).unwrap().1, store.file_errors().concat());
+    if errors.contains("`entered`") {
+        found.entered = whole.entered;
+    }
+    if errors.contains("`bulletins`") {
+        found.bulletins = whole.bulletins;
+    }
+    if errors.contains("`confirmed`") {
+        found.released = whole.released;
+    }
+    (store, found)
+}
+
 fn assert_a_start_fails_or_concludes_alike(sound: &FakeDisk) {
     let expected = conclusions(try_open(&sound.backup()).unwrap());
     for errno in [Errno::IO, Errno::ACCESS, Errno::MFILE, Errno::NOSPC] {
@@ -26,7 +41,7 @@ fn assert_a_start_fails_or_concludes_alike(sound: &FakeDisk) {
                 disk.heal();
                 let case = format!("{errno}, {failure:?}, at step {step}");
                 if let Ok(first) = first {
-                    assert_eq!(conclusions(first), expected, "{case}");
+                    assert_eq!(conclusions(with_reported_hints(first, sound)), expected, "{case}");
                 }
                 assert_eq!(conclusions(try_open(&disk).unwrap()), expected, "after {case}");
                 if !has_failed {

@@ -4,7 +4,7 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
-use rhizome_node::{Member, Positions, Roster, Schedule};
+use rhizome_node::{BlockHash, Member, Positions, Roster, Schedule};
 
 use crate::commands::client;
 use crate::membership::{
@@ -160,6 +160,55 @@ fn a_start_that_disowns_blocks_stops_the_chain_and_none_is_lost_denied_or_replac
         node.await_blocks(1..=7);
         node.assert_delivered_once(1..=7);
     }
+}
+
+/// Open: see `journal/bugs/sr1-objection-ends-without-consent.md`.
+#[test]
+#[should_panic = "the objection has ended without consent"]
+fn witnesses_that_a_disowning_roster_has_chosen_cannot_show_that_a_block_was_unconfirmed() {
+    let (mut network, members) = laid_out(7, |layout| layout.nodes[1].producer = true);
+    let first = taking_turns(&members, &[0, 1, 2, 3, 4, 5, 6]);
+    network.nodes.iter_mut().for_each(|node| start_with(node, &first));
+    network.nodes.iter().for_each(|node| node.await_office(7));
+    network.nodes[5..].iter_mut().for_each(Node::kill);
+    for height in 1..=6 {
+        let producer = &network.nodes[(height as usize - 1) % 2];
+        assert_eq!(producer.publish(height, &block(height)).status, 201);
+    }
+    drop(network.nodes.remove(1));
+    network.nodes[..4].iter_mut().for_each(Node::kill);
+    let without = taking_turns(&members, &[0, 2, 3, 4, 5, 6]);
+    network.nodes.iter_mut().for_each(|node| start_with(node, &without));
+    network.nodes[5].await_blocks([1, 3, 5]);
+    // Time for the handover, and for the polls after it.
+    for _ in 0..600 {
+        let is_ready = network.nodes[..4].iter().any(|node| node.get("/readyz").status == 200);
+        assert!(!is_ready, "the objection has ended without consent");
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn an_accepted_block_that_a_start_disowns_outlasts_its_pruning() {
+    let (mut network, members) = after_six_turns();
+    network.nodes[2..].iter_mut().for_each(Node::kill);
+    let large = vec![7; 1 << 20];
+    eventually("the producer accepts a block", || {
+        let answer = network.nodes[0].request("PUT", "/v1/blocks/7?confirm=false", &[], &large);
+        (answer.status == 202).then_some(())
+    });
+    network.nodes[0].kill();
+    let smaller = Roster::new("test", 1500, 1000 << 10, Schedule::Turns { length: 1 }, members);
+    let smaller = smaller.unwrap().with_positions(Positions::Trusted);
+    network.nodes.iter_mut().for_each(|node| start_with(node, &smaller));
+    let [producer, other, ..] = &network.nodes[..] else { unreachable!() };
+    for height in (8..40).step_by(2) {
+        assert_eq!(other.publish(height, &block(height)).status, 201);
+    }
+    eventually("the watermark passes", || (producer.block(10).status == 410).then_some(()));
+    producer.await_ready();
+    let answer = producer.get(&format!("/v1/blocks/7?hash={}", BlockHash::of(&large)));
+    assert!(answer.status == 200 && answer.body == large, "{}", answer.status);
 }
 
 #[test]

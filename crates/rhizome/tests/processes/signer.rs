@@ -157,6 +157,33 @@ fn a_new_signers_key_cures_a_wrong_leap() {
 }
 
 #[test]
+fn a_restart_after_a_cured_leap_still_guards_the_unconfirmed_blocks() {
+    let (mut network, members, home) = started(4, 1);
+    let _signer = home.start("signer", &["1", "2"]);
+    network.spread([1]);
+    let leap = network.nodes[0].request("PUT", "/v1/blocks/5000000?leap=true", &[], b"leap");
+    assert_eq!(leap.status, 201);
+    eventually("the leap is noted as confirmed", || {
+        let mark = fs::read(network.nodes[0].files.data_dir.join("confirmed")).ok()?;
+        mark.starts_with(&5_000_000_u64.to_le_bytes()).then_some(())
+    });
+    let next = with_signers(&members, &[from(1, 1), from(2, 2)]);
+    network.nodes.iter().for_each(|node| drop(reload_disowning(node, &next)));
+    network.nodes[1..].iter_mut().for_each(Node::kill);
+    let producer = &mut network.nodes[0];
+    eventually("the producer accepts a block", || {
+        let answer = producer.request("PUT", "/v1/blocks/2?confirm=false", &[], &block(2));
+        (answer.status == 202).then_some(())
+    });
+    producer.await_blocks([2]);
+    producer.kill();
+    producer.start();
+    eventually("the producer guards that block", || {
+        producer.get("/v1/status").json()["unconfirmed_blocks"].as_u64().filter(|&count| count > 0)
+    });
+}
+
+#[test]
 fn neither_the_nodes_own_key_nor_an_unlisted_one_gets_a_block_delivered() {
     for signers in [vec![], vec![from(1, 2)]] {
         let (mut network, members, home) = started(2, 1);
