@@ -30,6 +30,10 @@ Letting it take the place of a peer that has left would not lower the count, whi
 Draw 400397 and the polluter's run both still broke. In the first the asker had been refused for the 4 s of the block's life, and so was stuck anyway.
 In the second it had one neighbour left, which had served twelve. That neighbour saw just what an honest node would send after losing all its others, so it had to serve it.
 
+`hostile-around-victim.toml` has shown this in its long form since restarted witnesses survey the others, which changed its draws. Every relay but node 4 had cut a polluter off. A minute later it linked to node 4, and claimed the waiver for 23 blocks.
+Node 4 never got a piece from it, and was its only neighbour. We considered refusing a member whose polls show that it was never away, and did not build that: an honest node that was starved would then lose blocks.
+Neighbours could tell each other whom they have cut off, and a holder could refuse only the waiver on most neighbours' word. That is untried. `nor_do_hostile_nodes_around_a_victim` expects just this breach.
 
-**After a broken stream.** In `producer-crash.toml` with 24 nodes and `build_s = 0.15`, one of nine simulated seeds gives one node a thirteenth peer for the second try. The cause was not traced.
-`nor_does_it_on_the_next_seeds` in `crates/rhizome-lab/tests/simulator/streams.rs` plays seeds until one does. Seed 4 alone used to, and ceased by chance.
+**After a broken stream.** In `producer-crash.toml` with 24 nodes and `build_s = 0.15`, about one simulated seed in nine gave a node a thirteenth peer for the second try.
+That try is a new block, so a parent pushed to a child whose link was older, although the child had used its twelve places on the stream. A parent that had the stream now waits for each child to answer, as for any block that is sent again.
+`a_second_try_takes_no_thirteenth_peer` in `crates/rhizome-lab/tests/simulator/streams.rs` shows it on seed 3.

@@ -25,7 +25,6 @@ const TOO_COSTLY: &[Behaviour] = &[
 
 const FILES: &[(&str, &str)] = &[
     ("hostile-around-producer", include_str!("../../../../scenarios/hostile-around-producer.toml")),
-    ("hostile-around-victim", include_str!("../../../../scenarios/hostile-around-victim.toml")),
     ("hostile-producer", include_str!("../../../../scenarios/hostile-producer.toml")),
     ("poisoned-catch-up", include_str!("../../../../scenarios/poisoned-catch-up.toml")),
     ("turning-together", include_str!("../../../../scenarios/turning-together.toml")),
@@ -83,7 +82,21 @@ fn nor_does_a_framer_whose_victim_moves_to_a_full_holder() {
 #[ignore = "takes two minutes of CPU time; .ci/run includes it"]
 fn no_attack_scenario_does_harm_in_the_long_run() {
     let files = BTreeMap::from_iter(FILES.iter().copied());
-    assert_none_breaks(files.keys(), |name| {
-        breaches(&Scenario { nodes: 24, ..scenario(files[*name]) }, Arithmetic::Hollow)
-    });
+    assert_none_breaks(files.keys(), |name| breaches_in(files[*name]));
+}
+
+/// Open. See `journal/bugs/k09-more-than-twelve-peers.md`. Any other breach still fails this.
+#[test]
+#[ignore = "takes a minute of CPU time; .ci/run includes it"]
+#[should_panic(expected = "the known thirteenth peer")]
+fn nor_do_hostile_nodes_around_a_victim() {
+    let breaches = breaches_in(include_str!("../../../../scenarios/hostile-around-victim.toml"));
+    let known =
+        "neighbours: node 4 exchanged pieces of block 11 with 13 peers, hostile ones included";
+    assert!(breaches.iter().all(|breach| breach == known), "{breaches:#?}");
+    assert!(breaches.is_empty(), "the known thirteenth peer");
+}
+
+fn breaches_in(file: &str) -> Vec<String> {
+    breaches(&Scenario { nodes: 24, ..scenario(file) }, Arithmetic::Hollow)
 }

@@ -267,15 +267,16 @@ impl<B: Backend> Transfer<B> {
     /// Makes the block live, as published at `born`: floods its header, and applies the
     /// subscriptions.
     ///
-    /// A peer is sure to have a place for this node only if the block `is_new` and the link is older
-    /// than the block. Any other may have twelve peers already, and gets nothing until it asks.
+    /// A peer is sure to have a place for this node only if the block `is_new`, follows no broken stream,
+    /// and is younger than the link. Any other may have twelve peers already, and gets nothing until it asks.
     pub fn go_live(&mut self, now: Time, born: Time, is_new: bool, around: &Neighbourhood) {
         self.assembly.set_born(now, born);
         self.availability.forget_answers();
         self.trace_live(now, born, around);
         self.choose_peers(now, around);
         let is_settled = |slot| around.neighbours.get(slot).is_some_and(|to| to.is_settled(born));
-        let expecting = self.peers().iter().filter(|&slot| is_new && is_settled(slot));
+        let expecting =
+            self.peers().iter().filter(|&slot| is_new && !self.is_resumed && is_settled(slot));
         self.availability.set_expecting(expecting.collect());
         self.download.feedback().hurry_all(now, Repeats::Twice);
         self.subscribe(now, 0, around);
