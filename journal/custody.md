@@ -32,7 +32,7 @@ Only a height that is really in doubt is *shut* (`limits.rs`).
 
 ## Every start
 
-A disk may be old at any start. So a witness is out of office until it has heard most of the others and stored their estate. It closes nothing then, since an old disk counts as faulty anyway.
+A disk may be old at any start. So a witness is out of office until it has heard most of the others and stored their estate. It closes nothing then, and [owes no block that few have](bugs/wt2-stray-block-is-inherited.md), since an old disk counts as faulty anyway.
 After a second a bare quorum does, itself included. Otherwise one of three could not restart while another is down.
 
 A witness with a third of the weight is beyond the bound on faults by itself, and nobody can outvote it. It counts heads instead, and stays out if most who answer have gone on to a later epoch.

@@ -10,4 +10,4 @@
 
 **Test.** `a_founder_that_once_was_a_quorum_does_not_revive_the_first_epoch_from_an_empty_or_old_disk` and `with_a_genesis_a_quorum_of_empty_founders_confirms_nothing_until_a_refounding` in `crates/rhizome-lab/tests/control_plane/foundings.rs`.
 
-**Cost.** If a quorum of the founders lose their disks at once under a closed line, the network needs a refounding, as it does in any later epoch.
+**Cost.** If a quorum of the founders lose their disks at once under a closed line, the network needs a refounding, as it does in any later epoch. Two of three are such a quorum, which a tester found missing from the manual.

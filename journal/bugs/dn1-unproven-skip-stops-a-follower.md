@@ -1,0 +1,13 @@
+# DN1. One skipped height stops a node that has one live pin of three
+
+**Status:** fixed. **Found by:** a tester of the fixes to searches and messages, on real processes.
+
+**How it showed.** All witnesses were up. The node stopped at 291 of 500 blocks, and 81 confirmed ones became gaps.
+
+**Cause.** The fix of RC4. The node could prove no skip, so it took no more blocks once it had two windows, while its pin went on pruning.
+
+**Fix.** A full node gives the skip up once most neighbours have pruned all but its newest half window.
+
+**Test.** `a_follower_that_can_prove_no_skip_goes_on_while_its_pin_prunes` in `crates/rhizome-lab/tests/control_plane/skip_proofs.rs`.
+
+**Cost.** The skipped heights are then a gap.

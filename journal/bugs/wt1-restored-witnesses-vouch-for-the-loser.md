@@ -1,0 +1,13 @@
+# WT1. Backups that are restored one by one give a height two confirmed blocks
+
+**Status:** fixed. **Found by:** a tester of the fixes to the witnesses, on real processes.
+
+**How it showed.** Two of four witnesses were restored in turn, the second once the first was healthy. Each heard a disputed height's loser first. The loser, which had had a 409, then got 200.
+
+**Cause.** A returning witness closes no height. It inherited the winner, delivered the loser, vouched for that, and named only that to the next one.
+
+**Fix.** A witness that has inherited a rival of its delivered block gives no receipt there, and names both.
+
+**Test.** `a_restored_witness_that_delivers_the_loser_does_not_vouch_for_it` in `crates/rhizome-lab/tests/control_plane/returns.rs`.
+
+**Cost.** None.
