@@ -6,7 +6,7 @@
 
 **Cause.** A returning witness closes no height. It inherited the winner, delivered the loser, vouched for that, and named only that to the next one.
 
-**Fix.** A witness that has inherited a rival of its delivered block gives no receipt there, and names both.
+**Fix.** A witness that has inherited a likelier rival of its delivered block gives no receipt there, and names both.
 
 **Test.** `a_restored_witness_that_delivers_the_loser_does_not_vouch_for_it` in `crates/rhizome-lab/tests/control_plane/returns.rs`.
 

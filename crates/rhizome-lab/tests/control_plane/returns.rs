@@ -28,14 +28,19 @@ fn with_a_stray(mut net: Net) -> Net {
 }
 
 #[test]
-fn a_restart_while_another_is_down_spreads_no_block_that_only_its_producer_has() {
-    let mut net = with_a_stray(running(4, staked(4, 0..4)));
-    net.stop(3);
-    net.start(2);
-    put_off_height_2(&mut net);
-    net.run(5000);
-    confirm_all(&mut net, [3]);
-    assert_nobody_inherits(&net);
+fn a_restart_spreads_no_block_that_only_its_producer_has() {
+    for (stake, down) in [(100, 3..4), (101, 3..4), (200, 0..0)] {
+        let mut all = members(4, 1);
+        all.iter_mut().for_each(|member| member.stake = 100);
+        all[0].stake = stake;
+        let mut net = with_a_stray(running(4, roster(all, Schedule::Any)));
+        down.for_each(|node| net.stop(node));
+        net.start(2);
+        put_off_height_2(&mut net);
+        net.run(5000);
+        confirm_all(&mut net, [3]);
+        assert_nobody_inherits(&net);
+    }
 }
 
 #[test]
@@ -88,8 +93,13 @@ fn a_restored_witness_that_delivers_the_loser_does_not_vouch_for_it() {
         net.start(node);
         net.run(10_000);
         assert!(net.mesh(node).holds(loser));
+        // The winner's producer is the last to answer.
+        cut_off(&mut net, [0]);
+        net.start(node);
+        net.run_until(700, |net| net.nodes[node].mesh.as_ref().unwrap().post().is_in_office());
         cut_off(&mut net, []);
         net.run(20_000);
+        assert!(net.nodes[node].disk.inherited.contains_key(&name(&net, 0, 1)));
         assert!(net.mesh(node).post().is_in_office());
     }
     assert!(!net.confirm(1, 1).is_safe());

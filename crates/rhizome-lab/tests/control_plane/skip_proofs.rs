@@ -413,18 +413,21 @@ fn a_restored_producer_skips_no_delivered_block_in_silence() {
 }
 
 #[test]
-fn a_follower_that_can_prove_no_skip_goes_on_while_its_pin_prunes() {
-    let mut net = Net::new(5, roster(members(4, 1), TURNS));
-    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 16);
-    (1..4).for_each(|pin| crate::pins::link(&mut net, 4, pin));
-    net.start_all();
-    for pin in 2..4 {
-        net.nodes[pin].config.pins.clear();
-        restart(&mut net, pin..pin + 1);
+fn a_follower_that_can_prove_no_skip_keeps_up_with_its_pin() {
+    for window in [16, 128] {
+        let mut net = Net::new(5, roster(members(4, 1), TURNS));
+        net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 16);
+        net.nodes[1].config.retain_blocks = window;
+        (1..4).for_each(|pin| crate::pins::link(&mut net, 4, pin));
+        net.start_all();
+        for pin in 2..4 {
+            net.nodes[pin].config.pins.clear();
+            restart(&mut net, pin..pin + 1);
+        }
+        chain(&mut net, (1..=180).filter(|&height| height != 3), 300, &[]);
+        assert_eq!(net.undelivered(4, 170..=180), 0);
+        assert!(net.nodes[4].disk.gaps.iter().all(|&gap| gap == (3, 3)), "beside {window}");
     }
-    chain(&mut net, (1..=180).filter(|&height| height != 3), 300, &[]);
-    assert_eq!(net.undelivered(4, 170..=180), 0);
-    assert!(net.nodes[4].disk.gaps.iter().all(|&gap| gap == (3, 3)));
 }
 
 /// Open: see `journal/bugs/b17-skip-across-a-restart-is-a-gap.md`.

@@ -11,7 +11,7 @@ use rhizome_multicast::config::EARLY_BLOCKS;
 use rhizome_overlay::PublicKey;
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 
-use super::sources::{Sources, Way};
+use super::sources::Sources;
 use crate::table::Table;
 
 struct Claim {
@@ -22,8 +22,12 @@ struct Claim {
     is_attested: bool,
 }
 
-/// The blocks that may have been confirmed at each height, the likeliest first.
-pub(super) struct Estate(BTreeMap<Height, Vec<Claim>>);
+pub(super) struct Estate {
+    /// The blocks that may have been confirmed at each height, the likeliest first.
+    claims: BTreeMap<Height, Vec<Claim>>,
+    /// A [stray](Sources::is_stray) is left out that a further source may yet show to be confirmed.
+    has_strays: bool,
+}
 
 /// What a witness lacks of an [`Estate`].
 #[derive(Default)]
@@ -52,34 +56,34 @@ impl Estate {
         }
         // Most blocks have the same holders, and each test weighs whole sets.
         let (mut verdicts, mut claims) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        let mut has_strays = false;
         for (&BlockName { height, hash }, holders) in &holders {
             let holds = |key: &PublicKey| holders.binary_search(&key).is_ok();
-            let (may_be_confirmed, weight, is_attested) =
+            let (may_be_confirmed, is_stray, weight, is_attested) =
                 *verdicts.entry(holders).or_insert_with(|| {
                     let judges = sources.judges();
                     let (weight, is_attested) = (judges.weight(holds), judges.is_third(holds));
-                    let lacks = |key: &PublicKey| sources.sheets.contains_key(key) && !holds(key);
-                    let is_stray = matches!(sources.way, Way::Return | Way::BareReturn)
-                        && !is_attested
-                        && weight <= judges.weight(lacks);
-                    (!is_stray && !sources.is_enough(&|key| !holds(key)), weight, is_attested)
+                    let is_stray = sources.is_stray(&holds);
+                    (!sources.is_enough(&|key| !holds(key)), is_stray, weight, is_attested)
                 });
-            if may_be_confirmed {
+            has_strays |= may_be_confirmed && is_stray && height > table.floor();
+            if may_be_confirmed && !is_stray {
                 claims.entry(height).or_default().push(Claim { hash, weight, is_attested });
             }
         }
         claims.values_mut().for_each(|claims| claims.sort_by_key(|claim| Reverse(claim.weight)));
-        Estate(claims)
+        Estate { claims, has_strays }
     }
 
     /// The blocks at a height, the likeliest first.
     pub fn at(&self, height: Height) -> impl Iterator<Item = BlockHash> {
-        self.0.get(&height).into_iter().flatten().map(|claim| claim.hash)
+        self.claims.get(&height).into_iter().flatten().map(|claim| claim.hash)
     }
 
     /// Until the witness `has_listened`, a further source may show that an unattested block is not owed.
     pub fn owed(&self, table: &Table, has_listened: bool) -> Owed {
-        let mut owed = Owed::default();
+        let mut owed =
+            Owed { count: usize::from(self.has_strays && !has_listened), ..Owed::default() };
         for (height, claims) in self.window(table) {
             owed.from = height;
             let name = |claim: &Claim| BlockName { height, hash: claim.hash };
@@ -105,7 +109,7 @@ impl Estate {
     fn window(&self, table: &Table) -> impl Iterator<Item = (Height, &[Claim])> {
         let (position, mut left) =
             (table.position(), [table.retain() + EARLY_BLOCKS, table.retain()]);
-        let kept = self.0.iter().rev().take_while(|&(&height, _)| height > table.floor());
+        let kept = self.claims.iter().rev().take_while(|&(&height, _)| height > table.floor());
         let counted = kept.map_while(move |(&height, claims)| {
             let is_full = left[1] == 0;
             let left =

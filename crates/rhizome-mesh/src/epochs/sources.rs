@@ -131,6 +131,17 @@ impl Sources<'_> {
                 || self.has_no_loss(witnesses, votes, true) && has_most_others())
     }
 
+    /// Whether a returning witness may leave out a block that these members hold: they are few, or it had no quorum
+    /// even with the witness's own receipt.
+    pub fn is_stray(&self, holds: Votes<'_>) -> bool {
+        let (candidate, witnesses) = (self.candidate, &self.candidate.epoch.witnesses);
+        let lacks = |key: &PublicKey| !holds(key);
+        let denies = self.those(&lacks, |post| candidate.epoch.is_served_by(post));
+        matches!(self.way, Way::Return | Way::BareReturn)
+            && (!witnesses.is_third(holds) && !candidate.is_heavy()
+                || !witnesses.is_quorum(|key| !denies(key)))
+    }
+
     /// Whether these members of a set cannot all have lost a confirmed block with their disks. Nothing is confirmed
     /// before a quorum is in office, so while the set `may_be_new` an empty disk may have lost nothing.
     fn has_no_loss(&self, set: &WitnessSet, votes: Votes<'_>, may_be_new: bool) -> bool {

@@ -160,14 +160,19 @@ impl<B: Backend> Mesh<B> {
         }
     }
 
+    /// Whether this node's window or the neighbours' would soon pass blocks that it has not taken.
+    fn is_outrun(&self) -> bool {
+        let (half, mut heights) =
+            (self.table.retain() / 2, self.table.newest_first().map(|entry| entry.height()));
+        heights.next().is_some_and(|newest| self.inventories.are_most_ahead(newest, half))
+            || heights.nth(half).is_some_and(|recent| self.is_pruned_by_most(recent))
+    }
+
     pub(super) fn review_skips(&mut self, now: Time) {
         let lacked_quorum = self.table.lacks_quorum();
         // The chain may go on without this node. A skip that becomes a gap is then the lesser loss.
-        let recent = || self.table.newest_first().nth(self.table.retain() / 2);
-        if self.table.is_full()
-            && recent().is_some_and(|entry| self.is_pruned_by_most(entry.height()))
-        {
-            self.table.give_up_skip();
+        if self.table.is_full() && self.is_outrun() {
+            self.table.give_up_skips();
         }
         let needs_quorum = self.table.has_overdue_skip() && self.table.roster().has_epochs();
         // The deciding vote may be this node's own.

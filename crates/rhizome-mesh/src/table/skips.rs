@@ -68,7 +68,7 @@ pub(super) struct Skips {
     /// The newest block at the end of the last such time.
     outlasted: Height,
     /// No skip below a block up to this height is waited for.
-    given_up: Height,
+    pub given_up: Height,
     /// Covers the heights that the floor has passed without a proof, since those were last taken.
     unproven: Option<Span>,
 }
@@ -153,10 +153,6 @@ impl Skips {
         if self.lacks_quorum_since.is_some_and(|since| now - since >= QUORUM_WITHIN) {
             self.outlasted = newest;
         }
-    }
-
-    pub fn give_up(&mut self) {
-        self.given_up = self.awaited.unwrap_or(self.given_up);
     }
 
     /// Records the highest of the blocks that the table has too many.

@@ -46,16 +46,11 @@ impl Table {
         !block.is_lost && block.header.fields().fits(&self.roster)
     }
 
-    /// Whether the block that is delivered at a height has a rival that may have been confirmed.
+    /// Whether a rival of the block that is delivered at a height is likelier to have been confirmed.
     pub fn is_contested(&self, height: Height) -> bool {
         let delivered = self.listed(height).filter(|entry| entry.is_delivered);
-        delivered.is_some_and(|entry| {
-            let mut inherited = self
-                .inherited
-                .at(height)
-                .iter()
-                .filter(|block| block.header.fields().fits(&self.roster));
-            inherited.any(|block| block.header.hash() != entry.header.hash())
+        delivered.zip(self.inherited.first(height)).is_some_and(|(entry, block)| {
+            block.header.hash() != entry.header.hash() && block.header.fields().fits(&self.roster)
         })
     }
 
