@@ -73,6 +73,25 @@ fn a_holder_whose_store_is_slow_is_not_denied() {
     }
 }
 
+/// The holder's own calls keep its search alive, so the later query causes no new lookup.
+#[test]
+fn an_archive_that_has_timed_out_is_not_denied_to_a_later_asker() {
+    for asker in [1, 3, FOLLOWER] {
+        let mut net = with_a_holder(true);
+        let name = net.signed[0].name();
+        net.nodes[HOLDER].sync_ms = 20_000;
+        for ms in [1700, 300] {
+            let now = net.now;
+            net.mesh(HOLDER).fetch(now, name);
+            net.run(ms);
+        }
+        let now = net.now;
+        net.mesh(HOLDER).handle_unanswered(now, name);
+        net.run(700);
+        assert_eq!(answers(&mut net, asker, 1..=1, |_| {}), [Err(NoBlock::Unknown)], "at {asker}");
+    }
+}
+
 #[test]
 fn a_block_that_only_a_follower_holds_comes_to_every_node_within_3_s() {
     let mut net = with_a_holder(false);

@@ -63,6 +63,12 @@ impl<B: Backend> Mesh<B> {
         self.search(now, name);
     }
 
+    /// Ends an [`Event::Load`] that an archive has not answered in time. It may hold the block, so nobody denies that.
+    pub fn handle_unanswered(&mut self, now: Time, name: BlockName) {
+        self.searches.give_up_lookup(name);
+        self.handle_loaded(now, name, None);
+    }
+
     /// Shows the gate the header of a block that the host has by hash, as a neighbour would, unless its
     /// height has a header. The gate keeps no such header waiting, so the host calls this again later.
     pub fn propose_header(&mut self, header: SignedHeader) {

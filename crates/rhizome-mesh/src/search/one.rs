@@ -72,6 +72,8 @@ enum Lookup {
     NotYet,
     Due(Option<Slot>),
     Running(Option<Slot>),
+    /// The store has not answered in time, so the node stays in doubt.
+    Unanswered,
     Done,
 }
 
@@ -257,6 +259,12 @@ impl Search {
         asker
     }
 
+    pub fn give_up_lookup(&mut self) {
+        if matches!(self.lookup, Lookup::Running(_)) {
+            self.lookup = Lookup::Unanswered;
+        }
+    }
+
     /// Records that the store has answered.
     pub fn end_lookup(&mut self) {
         if matches!(self.lookup, Lookup::Running(_)) {
@@ -273,7 +281,9 @@ impl Search {
         match (&self.held, header) {
             (None, Some(_)) => (self.unanswered, self.offers_left) = (self.askers, REPEATS),
             // The block has left memory, but may be in the store.
-            (Some(_), None) if self.lookup == Lookup::Done => self.lookup = Lookup::NotYet,
+            (Some(_), None) if matches!(self.lookup, Lookup::Done | Lookup::Unanswered) => {
+                self.lookup = Lookup::NotYet
+            }
             _ => {}
         }
         self.held = header.cloned();

@@ -272,7 +272,7 @@ impl Host for NodeHost {
         self.objection.review(mesh, &self.shared);
         self.own_copies.handle_timeout(now, &self.shared);
         while let Some(name) = self.lookups.poll_overdue(now) {
-            mesh.handle_loaded(now, name, None);
+            mesh.handle_unanswered(now, name);
         }
         self.chain.handle_timeout(now, mesh);
         self.answer_callers();
