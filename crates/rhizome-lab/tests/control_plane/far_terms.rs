@@ -1,7 +1,8 @@
 //! What takes a node into a term that its chain has not come near, and what does not.
 
-use rhizome_mesh::Member;
+use rhizome_mesh::{Member, Positions};
 
+use crate::epochs::number;
 use crate::net::{Net, TURNS, bytes, members, roster};
 use crate::pins::link;
 use crate::{chain, range};
@@ -116,6 +117,38 @@ fn a_successor_takes_over_early_once_the_roster_ends_the_old_term() {
     chain(&mut net, 5001..=5100, 100, &[]);
     assert!(net.confirm(1, 5100).is_safe());
     assert_eq!(net.undelivered(5, 5000..=5100), 0);
+}
+
+/// Open: see `journal/bugs/sr5-sparse-chain-stalls-at-a-change-of-key.md`.
+#[test]
+#[should_panic = "the new key confirms nothing"]
+fn a_sparse_chain_goes_on_across_a_change_of_key() {
+    let mut net = running(&with_terms(&[1; 5], &[1, 20_000]), &[]);
+    chain(&mut net, (2000..20_000).step_by(2000), 100, &[]);
+    assert!(net.confirm(0, 18_000).is_safe());
+    chain(&mut net, [20_000], 40_000, &[]);
+    assert!(net.confirm(1, 20_000).is_safe(), "the new key confirms nothing");
+}
+
+/// 0.4.0 trusted a successor from the start, and so kept no record of entered heights.
+#[test]
+fn an_upgrade_gives_no_office_to_a_producer_that_retired_early() {
+    let all = with_terms(&[1; 5], &[1, 5000]);
+    let usual = roster(all, TURNS);
+    let mut net = Net::new(5, usual.clone().with_positions(Positions::Trusted));
+    net.start_all();
+    chain(&mut net, (1..=10).chain(5000..=5020), 100, &[]);
+    net.run(20_000);
+    assert!(net.confirm(1, 5020).is_safe());
+    let before = number(&mut net, 2);
+    for node in &mut net.nodes {
+        assert_eq!(node.disk.entered, []);
+        node.config.roster = usual.clone().into();
+    }
+    net.start_all();
+    net.run(10_000);
+    chain(&mut net, 5021..=5040, 1000, &[]);
+    assert_eq!(number(&mut net, 2), before, "the epoch has changed");
 }
 
 /// Either the old producers' hosts name the leap too, or the new producers have over a third of the stake.
