@@ -247,9 +247,8 @@ fn a_witness_tells_of_no_move_that_its_disk_has_not_synced() {
     assert!((4..8).all(|node| net.mesh(node).post().is_in_office()));
 }
 
-/// 0.3.0 confirmed a block on half of the public members, whatever their stakes.
-#[test]
-fn upgraded_witnesses_copy_from_those_that_confirmed_blocks_before() {
+/// Nodes 0 to 4 have block 1 from 0.3.0, and are down. The witnesses, 5 to 8, lack it and have just started.
+fn upgraded_without_the_holders() -> Net {
     let mut net = running(9, staked(9, 5..9));
     (5..9).for_each(|node| net.stop(node));
     net.vouch(0, 0);
@@ -260,6 +259,24 @@ fn upgraded_witnesses_copy_from_those_that_confirmed_blocks_before() {
         (node.disk.epoch, node.disk.origin) = (Default::default(), Origin::Juries);
     }
     (5..9).for_each(|node| net.start(node));
+    net
+}
+
+/// Both producers and all witnesses are six of nine. Only the seventh makes a quorum of 0.3.0's jury.
+#[test]
+fn upgraded_witnesses_wait_for_the_old_jury_although_every_producer_is_up() {
+    let mut net = upgraded_without_the_holders();
+    (0..2).for_each(|node| net.start(node));
+    assert!(!net.run_until(20_000, |net| net.is_ready(5)));
+    net.start(2);
+    assert!(net.run_until(20_000, |net| net.is_ready(5)));
+    assert_eq!(net.get(5, 1), "200");
+}
+
+/// 0.3.0 confirmed a block on half of the public members, whatever their stakes.
+#[test]
+fn upgraded_witnesses_copy_from_those_that_confirmed_blocks_before() {
+    let mut net = upgraded_without_the_holders();
     assert!(!net.run_until(20_000, |net| net.is_ready(5)));
     (2..5).for_each(|node| net.start(node));
     assert!(!net.run_until(20_000, |net| net.is_ready(5)), "both producers may still run 0.3.0");

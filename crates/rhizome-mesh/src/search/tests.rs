@@ -293,6 +293,23 @@ fn a_followers_offer_is_read_only_for_a_block_that_members_have_kept_the_host_wa
 }
 
 #[test]
+fn a_followers_offer_is_read_only_up_to_the_floor_for_another_nodes_flood() {
+    let (mut node, headers) = (Node::new(), [1, 2, 3, 4, 5].map(|height| header(height, 1000)));
+    let [sought, unsigned, _unasked, at_floor, above] = headers.each_ref().map(SignedHeader::name);
+    node.searches.begin(at(0), sought, &node.multicast.transfers);
+    node.hear(0, Query { name: unsigned, flood: None });
+    for name in [sought, at_floor, above] {
+        node.hear(0, node.flooded(peer(5), name));
+    }
+    let Multicast { transfers, around, .. } = &node.multicast;
+    let read = headers.map(|header| {
+        let offer = (3, &Frame::Offer { hops: 0, header: header.as_bytes() });
+        node.searches.heeds_follower(at(0), offer, at_floor.height, transfers, &around.neighbours)
+    });
+    assert_eq!(read, [false, false, false, true, false]);
+}
+
+#[test]
 fn a_search_that_the_host_abandons_asks_no_more_and_frees_its_place() {
     let mut node = Node::new();
     for height in 1..=2 * MAX_FOR_HOST as u64 {
