@@ -13,6 +13,7 @@ These are the open and partly fixed bugs, worst first.
 | With a window of 256 or more, [a follower that was away for most of it](st2-returning-follower-loses-blocks.md) gets a `gap` for scattered blocks. | Make `retain_blocks` twice the longest absence, at the pins too. |
 | If a trusted producer [signs a whole window of wrong, far heights](b1-window-of-far-heights-ends-the-chain.md), nodes without a position prune the confirmed blocks, and no key can go on at the true height. | Set `positions = "given"`, or a clock. |
 | A sole producer's block that skips up to 2^20 heights [uses them up, even once it is disowned](z4-disowned-block-keeps-the-heights-below-it.md). | Go on above that block. `positions = "given"` prevents it. |
+| On a fast chain, a node that is short of CPU reports gaps [after a pause](cp3-links-time-out-in-own-socket.md), or [as a follower with an empty disk](cp4-starved-follower-gives-up-blocks.md). | Give it more CPU, and raise `retain_blocks`. |
 
 ### Wrong answers
 
@@ -25,6 +26,13 @@ These are the open and partly fixed bugs, worst first.
 | [A confirmed block that is put again gets no 200](b32-old-confirmed-block-is-refused.md) if the witnesses have pruned it and its producer has not. | Give the producer no longer window than the witnesses. |
 | [A hidden member says "ready and healthy"](op8-hidden-member-is-healthy-too-soon.md) while a change of validators still waits. | Ask a public member before you stop the leavers. |
 | After a producer has lost its disk, [a height that had no 201 can get a second block](p01-unconfirmed-height-signed-again.md). At most one is confirmed, and nodes say `disputed`. | Put the same bytes until you have a 201 or a 409. |
+| A producer that has no record of a 201 [answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) after a refounding, a dispute or a lie in a handover. | Fetch the block by hash before you believe a 409. |
+| Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
+| [A client that finds no token believes whoever has the node's port](tk3b-client-without-a-token-believes-a-stranger.md), even its 201. | Give clients the token's file. |
+| An empty node [reports no gap below a wrong `first_height`](b29-first-height-hides-confirmed-blocks.md) once the witnesses have pruned those blocks. | Never set it above the chain's first block. |
+| A handover while a witness is down can give [a block beyond the horizon a 409](handover-shuts-an-early-block.md). | Give the position before you publish. |
+| Heights that a sole producer [skips across its restart or a cut](b17-skip-across-a-restart-is-a-gap.md) are a `gap`. | Ask your consensus whether they had blocks. |
+| A `Transport` that keeps 32 rivals [may be ready without a block that it has fetched](cl6-transport-drops-a-heights-only-block.md). | Keep the bytes that the fetch gives. |
 
 ### Stalls
 
@@ -37,6 +45,7 @@ These are the open and partly fixed bugs, worst first.
 | [A witness with over two thirds of the stake that loses its disk](g6-large-witness-never-returns.md) never takes office again, and nothing is confirmed. | Refound. |
 | [Two of three witnesses stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md), until the third is back. | Have four witnesses. |
 | If several producers may sign any height, [two of three witnesses confirm nothing](ld12-two-of-three-confirm-nothing-under-any.md), although `status` says that two suffice. | Have four witnesses, or take turns. |
+| After its position has leapt, [a node may stay unready for a window](confirmed-block-finds-no-place.md). So may [a follower whose pins have refused a confirmed block](pins-starve-a-follower.md). | Fetch the block by hash, or wait for newer ones. |
 
 ### Blocks that do not come, or come slowly
 
@@ -62,6 +71,12 @@ These are the open and partly fixed bugs, worst first.
 | `by-hash`: a far block may take over 3 s [if it is large](far-large-block-is-late-by-hash.md), [beside hostile members](c21-false-offers-hide-a-holder.md), or [for a follower that asks for over twelve](o08-follower-denies-a-block.md). So may any block [amid some 500 requests for absent hashes](f04-absent-hashes-delay-a-block.md). | Ask again after a 503, or pin a node that keeps old blocks. |
 | A large block that is put again [may be late at nodes that have just restarted](k11-producer-is-refused-after-a-restart.md). | Nothing: it comes by catch-up. |
 | Relays that are given no position [stop at their horizon while too few producers are up](e01-relays-stall-without-keepers.md): one of two is too few. | Give them the position or a clock, or widen the horizon. |
+| A node that is short of CPU gets [live blocks](cp2-catch-up-starves-live-blocks.md) and [those by hash](cp6-by-hash-waits-behind-catch-up.md) late while it catches up, or [if loss begins](cp5-loss-during-a-shortage-cuts-rates.md). | Give it cores of its own. |
+| Among judges, a stream [delays its producer's other blocks](j1-declined-stream-holds-up-blocks.md) by up to 15 s, and [breaks `lean`](j4-streams-among-judges-break-lean.md). | Put such blocks whole. |
+| [A stream](j2-long-stream-is-dropped.md) or [a block](j3-large-block-stands-still.md) that needs over 4 s of the uplink stalls. | Use smaller blocks, or a faster uplink. |
+| [After 32 abandoned streams in a window](j6-streaming-stops-after-hang-ups.md), blocks go whole with no warning. | Finish those heights. |
+| With `mtu = 9000`, [a node on a lossy ordinary path](j7-narrow-path-among-jumbo-frames.md) falls ever further behind. | Choose an `mtu` that fits every path. |
+| Messages that got 202 can be lost [from a hidden member with no public pin](rc7-messages-between-hidden-members.md), or [if they are large, on a long path, among over 340 members](ld15-large-messages-are-lost-on-a-long-path.md). | Pin a public member, and repeat votes. |
 
 ### Attacks
 
@@ -77,6 +92,8 @@ These are the open and partly fixed bugs, worst first.
 | `on-time`, `isolated`: if all expected producers relay nothing, [an unexpected one's blocks can be late](borrowed-trees-beside-sinkholes-are-late.md). | Tell the nodes of the coming producers. |
 | [Copies of session keys](admitted-session-keys-not-wiped.md) may stay in freed memory. | Turn core dumps and swap off. |
 | A hostile producer's block that most neighbours hold [can make a node unready for a tenth of a second](e02-hostile-blocks-keep-a-node-unready.md). | Let a health check fail twice before it acts. |
+| [A crafted roster](b60-crafted-roster-fills-memory.md) takes a node to about 800 MiB. | Give the token only to those whom you trust. |
+| A hidden producer with an accomplice [can aim its sentry's requests at a third party](gd1-votes-go-to-a-third-party.md). | Be a sentry only for producers that you trust. |
 
 ### Time and traffic
 
@@ -88,35 +105,84 @@ None of these loses a block.
 | `lean` | [When delays wander](k05-wandering-delays-break-lean.md), slightly [in partial bursts](n06-partial-bursts-break-lean.md) and beside BBR, sometimes [among a majority of slow relays](n04-slow-relays-make-others-late.md), and [when blocks are rare](n10-rare-blocks-break-lean.md). |
 | `stable` | [Overloaded lines](p09-overloaded-lines-carry-too-little.md) may carry under half of what they could if the loss comes in bursts. Where all cores are overloaded, [a node may fall a block behind](starved-node-falls-behind.md). |
 | `polite` | [Policers and narrow shared lines](n08-policers-are-flooded.md) drop 15 % or more, [above all under a load with no pauses](n09-random-loss-is-believed-for-ever.md). Set `uplink_mbit` and `downlink_mbit`. Beside BBR a node's own queue drops two thirds. |
-| Others | After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. On a fast chain a disk may have [a few more than 160 blocks](files-outlast-their-pruning.md). A kill [loses the last minute's traces](kill-loses-a-late-trace.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
+| Others | [Repeats of messages can exceed their share](pb5-repeats-take-the-uplink.md) of the uplink. After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. On a fast chain a disk may have [a few more than 160 blocks](files-outlast-their-pruning.md). A kill [loses the last minute's traces](kill-loses-a-late-trace.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
 
 ## Where they were found
 
 A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted, A answers, H hosts.
-Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching, T terms and quorums. Findings that are one bug share a file.
+Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching, T terms and quorums.
+Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
+Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. Findings that are one bug share a file.
 
-## Open (16)
+## Open (63)
 
 | Bug | Found by |
 |---|---|
 | [A flattener, or three liars, add over a quarter to the p99](attackers-cost-over-a-quarter.md) | a developer, who played [the attackers on fresh seeds](../hostile-peers.md#the-attackers-that-spend-on-fresh-seeds) |
+| [B1. A window of far heights erases the chain's blocks](b1-window-of-far-heights-ends-the-chain.md) | the project |
+| [B15. A producer that has lost its disk signs against its own broken stream](b15-wiped-producer-contradicts-its-stream.md) | the project |
+| [B17. Heights that a producer skips across its restart are a gap](b17-skip-across-a-restart-is-a-gap.md) | [an audit](storm-gives-needless-gaps.md) |
+| [B23. Two processes with one key both get a 201 for one height](b23-twins-both-get-201.md) | the project |
+| [B29. A `first_height` above confirmed blocks hides them from an empty node](b29-first-height-hides-confirmed-blocks.md) | the project, as [the cost of an earlier fix](first-height-above-confirmed-blocks.md) |
+| [B32. A confirmed block is refused once the witnesses have pruned it](b32-old-confirmed-block-is-refused.md) | the project |
+| [B53. An overlapping `PUT` closes a height whose write has failed](b53-later-block-closes-a-failed-height.md) | the project |
+| [B54. A follower stays unready for blocks that its pins lack](b54-follower-stays-unready.md) | the project |
+| [B60. One crafted roster takes a node past 1 GiB](b60-crafted-roster-fills-memory.md) | the project itself, with a script by the outside tester of the guards |
 | [Blocks on borrowed trees are late if all expected producers relay nothing](borrowed-trees-beside-sinkholes-are-late.md) | a test whose random draws had shifted |
+| [CL1. A far block that needs over 6.6 s never comes by hash](cl1-slow-block-never-comes-through-a-relay.md) | an outside tester of the clients |
+| [CO10. Two members with no stake keep a new network from starting](co10-members-without-stake-stop-a-founding.md) | an outside tester of the core |
+| [CO6. A false offer keeps a fetched block undelivered](co6-false-offer-keeps-a-block-undelivered.md) | an outside tester of the core |
+| [CP2. At a node that is short of CPU, live blocks wait behind catch-up](cp2-catch-up-starves-live-blocks.md) | the outside tester of nodes that are short of CPU |
+| [CP3. Links time out while their packets wait in the node's own socket](cp3-links-time-out-in-own-socket.md) | the outside tester of nodes that are short of CPU |
+| [CP4. A wiped follower that is short of CPU gives up blocks of a fast chain](cp4-starved-follower-gives-up-blocks.md) | the outside tester of nodes that are short of CPU |
+| [CP5. Loss that begins during a shortage of CPU cuts all rates](cp5-loss-during-a-shortage-cuts-rates.md) | the outside tester of nodes that are short of CPU |
+| [CP6. At a node that is short of CPU, a fetch by hash waits behind catch-up](cp6-by-hash-waits-behind-catch-up.md) | the outside tester of nodes that are short of CPU |
 | [A crash before a ban is synced gives the peer another batch](crash-before-a-ban-is-synced.md) | outside review |
 | [E1. Relays without a host stop while too few keepers are up](e01-relays-stall-without-keepers.md) | the sixth edition of the fault mixes |
 | [A large block from a far holder takes over 3 s by hash](far-large-block-is-late-by-hash.md) | measuring the fix of [C21](c21-false-offers-hide-a-holder.md) |
+| [On a fast line, a node that is short of CPU gets a block only when the load ends](fast-line-outruns-a-slow-node.md) | `scripts/relays.py`, once it kept ten blocks on their way |
 | [On a fast chain a disk has a few more than 160 block files](files-outlast-their-pruning.md) | a tester |
+| [G10. A follower that was away serves the loser, and never says `disputed`](g10-returning-follower-is-told-of-no-dispute.md) | the outside tester of quorums |
+| [G6. After a handover, an emptied witness with over two thirds never returns](g6-large-witness-never-returns.md) | the outside tester of quorums |
+| [G7. Two of three stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md) | the outside tester of quorums |
+| [G9. A third block at a height hides a double signature](g9-third-block-hides-the-evidence.md) | the outside tester of quorums |
+| [A handover closes the height of a block that is beyond the horizon](handover-shuts-an-early-block.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
+| [J1. A stream that the neighbours decline holds up its producer's other blocks](j1-declined-stream-holds-up-blocks.md) | the outside tester of the data path |
+| [J2. Relays drop a stream that needs over 4 s of the uplink, and blame its producer](j2-long-stream-is-dropped.md) | the outside tester of the data path |
+| [J3. A block that needs over 4 s of the uplink stands still, and breaks `stable`](j3-large-block-stands-still.md) | the outside tester of the data path |
+| [J4. Among judges, streamed blocks break `lean`](j4-streams-among-judges-break-lean.md) | the outside tester of the data path |
+| [J6. After 32 abandoned streams, a producer streams no more and does not say so](j6-streaming-stops-after-hang-ups.md) | the outside tester of the data path |
+| [J7. With `mtu = 9000`, a node on an ordinary lossy path falls ever further behind](j7-narrow-path-among-jumbo-frames.md) | the outside tester of the data path |
 | [K7. The backlog after a pause or a crash is late](k07-backlog-after-a-pause-is-late.md) | outside review |
 | [A kill loses the trace of a block that was late within the last minute](kill-loses-a-late-trace.md) | a tester of the promises |
 | [A block is late if many of its producer's first hops fail](late-behind-failed-first-hops.md) | outside review |
 | [Blocks are late on machines that are short of CPU](late-on-busy-machines.md) | outside review |
+| [LD10. Steady changes of stake stop the handovers](ld10-steady-changes-of-stake-stop-handovers.md) | the outside tester of the others' leads |
+| [LD11. A 33rd rival costs a node the confirmed block](ld11-33rd-rival-cancels-the-confirmed-block.md) | the outside tester of the others' leads |
+| [LD12. Two of three confirm nothing under `"any"`](ld12-two-of-three-confirm-nothing-under-any.md) | the outside tester of the others' leads |
+| [LD17. A node that has said `disputed` may have lost the evidence](ld17-evidence-is-lost-after-disputed.md) | the outside tester of the others' leads |
+| [LD9, OP7. A node with an empty disk depends on the first term's witnesses](ld9-empty-node-asks-the-first-terms-witnesses.md) | the outside tester of the others' leads, and that of the operator's tools |
 | [Blocks pile up behind a hidden producer's only sentry](lone-sentry-falls-behind.md) | a test whose random draws had shifted |
 | [N9. A node that is never idle believes in random loss for ever](n09-random-loss-is-believed-for-ever.md) | outside review |
 | [N10. `lean` breaks when blocks are rare](n10-rare-blocks-break-lean.md) | outside review |
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
+| [OP4. A block that was signed again after a lost disk is never repaired](op4-block-signed-again-is-never-repaired.md) | the outside tester of the operator's tools |
+| [OP8. A hidden member's status is healthy during a stalled change](op8-hidden-member-is-healthy-too-soon.md) | an outside tester of the operator's tools |
 | [P1, the rest. A height that was never confirmed can be signed again after a lost disk](p01-unconfirmed-height-signed-again.md) | outside review |
+| [PB3. Evidence from a stream is saved and never listed](pb3-evidence-from-a-stream-is-never-listed.md) | the outside tester of other projects' bug reports |
+| [PB5. When members die, repeats of small messages take most of the uplink](pb5-repeats-take-the-uplink.md) | the outside tester of other projects' faults |
+| [A follower stays unready for a block that its pins do not deliver](pins-starve-a-follower.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
+| [RC5. With one public member, a plain restart leaves every node unready](rc5-hub-is-never-ready-after-a-restart.md) | the outside tester of the record of requests |
+| [SD1. After a power loss a producer stays `busy`, although a quorum is up](sd1-power-loss-keeps-a-producer-busy.md) | the outside tester of disks |
+| [SD6. The lost file of a rival is not fetched again](sd6-lost-file-of-a-rival-is-never-fetched.md) | the outside tester of disks |
+| [SR1. A start's objection ends without consent](sr1-objection-ends-without-consent.md) | a tester of the fixes to the store and rosters |
+| [ST2. A returning follower loses blocks that its pins hold](st2-returning-follower-loses-blocks.md) | the outside tester of stress and catch-up |
+| [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
+| [A producer that has no record of a 201 answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
+| [Z4. A disowned block still uses up the heights that it skipped](z4-disowned-block-keeps-the-heights-below-it.md) | the outside tester of the operator's tools |
 
-## Partly fixed (29)
+## Partly fixed (36)
 
 | Bug | Found by |
 |---|---|
@@ -124,13 +190,18 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A BBR flow on the producer's line makes every block late](bbr-flow-starves-a-producer.md) | outside review |
 | [C3 = P6. With few holders, catch-up takes far over 60 s](c03-catch-up-from-few-holders.md) | outside review |
 | [C21. Two hostile members hide a far holder from a search](c21-false-offers-hide-a-holder.md) | outside review |
+| [CL6. A transport drops the only block of a height, and is ready without it](cl6-transport-drops-a-heights-only-block.md) | a tester of the clients |
+| [CO4. One lying pin of five has a follower deny a confirmed block](co4-one-lying-pin-denies-a-block.md) | a tester of the core |
+| [A node stays unready for a confirmed block that finds no place](confirmed-block-finds-no-place.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [E2. A hostile producer's block that most neighbours hold keeps a node unready](e02-hostile-blocks-keep-a-node-unready.md) | the sixth edition of the fault mixes |
 | [F4. Requests for hashes that nobody has delay a block that a neighbour holds](f04-absent-hashes-delay-a-block.md) | a tester of fetching |
+| [GD1. One member can aim other nodes' votes at a third party](gd1-votes-go-to-a-third-party.md) | the outside tester of bad input and guards |
 | [K5. `lean` breaks when delays wander](k05-wandering-delays-break-lean.md) | outside review |
 | [K8. A producer whose line is out tells nobody to wait](k08-cut-off-producer-is-not-busy.md) | outside review |
 | [K9. A node exchanges pieces of one block with more than twelve peers](k09-more-than-twelve-peers.md) | outside review |
 | [K11. An honest producer is refused after a restart, and its block is late](k11-producer-is-refused-after-a-restart.md) | outside review |
 | [K13. The checker's excuses passed real breaches](k13-checker-passes-breaches.md) | outside review |
+| [LD15. Large messages within the rations are lost on a long path](ld15-large-messages-are-lost-on-a-long-path.md) | the outside tester of the others' leads |
 | [M11. A bad piece can go unseen, so its sender is not cut off](m11-bad-pieces-go-unseen.md) | outside review |
 | [N2 and K6. Bursts that lose most packets, but not all, cut the rate and make blocks late](n02-partial-bursts-cut-the-rate.md) | outside review |
 | [N4. A majority of slow relays makes the nodes on good lines late](n04-slow-relays-make-others-late.md) | outside review |
@@ -138,8 +209,10 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [N6. `lean` breaks when the loss comes in partial bursts](n06-partial-bursts-break-lean.md) | outside review |
 | [N8, K10 and P11. Policers and narrow shared lines drop far more than a tenth](n08-policers-are-flooded.md) | outside review |
 | [O8. A follower gets 404 by hash for blocks that a reachable member holds](o08-follower-denies-a-block.md) | a tester of the operator's tools |
+| [OP7. The first term's producer revives epoch 0 after a replaced disk](op7-first-producer-revives-its-epoch.md) | a tester of the operator's tools |
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
 | [R2, C23, P14. A node is ready, and says 404, while headers that its neighbours hold have not entered](r02-stale-position-is-ready.md) | a tester of the core |
+| [RC7. Messages between hidden members get 202 and never arrive](rc7-messages-between-hidden-members.md) | the outside tester of the record of requests |
 | [A hidden member notices late that its sentry has restarted](restarted-sentry-is-noticed-late.md) | a test of votes while nodes restart |
 | [A delay that rises under load is taken for a queue, and blocks take up to 22 s](rising-delay-cuts-the-downlink.md) | a tester of the promises, and traced by a tester of the fix of [K5](k05-wandering-delays-break-lean.md) |
 | [A node whose cores are wholly used misses blocks until the load ends](starved-node-falls-behind.md) | a developer, when a test came to fail on its own seed |
@@ -150,7 +223,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (271)
+## Fixed (377)
 
 | Bug | Found by |
 |---|---|
@@ -168,6 +241,14 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [Anyone can use up the probes' allowance](admitted-probe-allowance.md) | outside review. The way round the first fix was found by a tester of the link and the store |
 | [An entry need not own its link key](admitted-unowned-link-key.md) | outside review |
 | [Anyone can use up the API's 512 connections](api-connections-can-be-used-up.md) | a developer |
+| [B10. A block file that goes bad under a running node is never mended](b10-rotten-file-is-never-mended.md) | the project itself, and shown by the outside tester of leads |
+| [B20. A 404 by hash denies a block whose holder could not answer](b20-silence-counts-as-no.md) | the list of known bugs |
+| [B25. The only public member denies a confirmed block, if no long list of witnesses helps it](b25-only-public-member-denies-a-block.md) | the project, as [the cost of an earlier fix](hub-polls-pins-that-are-no-witnesses.md) |
+| [B26. A hidden producer confirms blocks that other members deny](b26-hidden-tier-confirms-what-members-deny.md) | the project, which listed it as a limit |
+| [B5. A start takes a roster that disowns confirmed blocks](b5-start-disowns-confirmed-blocks.md) | the project, as [the cost of an earlier fix](roster-disowns-blocks.md) |
+| [B62, PB2 and GD4. Clients send the token to programs that are not its node](b62-token-goes-to-a-stranger.md) | the project itself (B62), the outside tester of other projects' faults (PB2) and the outside tester of the guards (GD4) |
+| [B64. Any local user can read a node's messages](b64-any-user-reads-messages.md) | the project itself, with a script by the outside tester of the guards |
+| [B7. Other producers' blocks push out an accepted block](b7-other-producers-push-out-a-block.md) | the project's own audits, and shown by the outside tester of leads |
 | [Part of a hidden producer's burst of small blocks is never confirmed](burst-is-never-confirmed.md) | a developer, from a tester's lead |
 | [C1, C2, C7, C19, U7, P2, R1. A node whose host is absent or behind never catches up](c01-position-decides-what-a-node-learns.md) | outside review |
 | [C4. With sparse heights, one hostile producer erases every node's window](c04-skipped-heights-erase-the-window.md) | outside review |
@@ -185,7 +266,19 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A block that is cancelled on its way to the disk can be denied, or stand in for another](cancel-while-storing-hides-a-block.md) | a tester of the core |
 | [The checker blames a producer that guards a block from just before a cut](checker-blames-a-guard.md) | the fault mixes |
 | [The audit's `chores` raises a false alarm](chores-raises-a-false-alarm.md) | a tester |
+| [CL2. A former founder of the simplex example, with an empty disk, finalises other blocks](cl2-wiped-founder-votes-in-an-old-epoch.md) | a tester of the clients |
+| [CL3. The Python chain stalls after its validators restart](cl3-python-chain-stalls-after-restarts.md) | a tester of the clients |
+| [CL4. The Python archive ends after its node has made a new token](cl4-archive-ends-at-a-new-token.md) | the outside tester of the clients |
+| [CL5. A confirmed block is `unconfirmed` once witnesses have cancelled it](cl5-cancel-takes-a-receipt-back.md) | a tester of the clients |
+| [CO1. A liar closes 2^50 coming heights](co1-liar-closes-all-coming-heights.md) | a tester of the core |
+| [CO2. A successor whose term is far off erases every confirmed block](co2-successor-erases-the-chain.md) | a tester of the core |
+| [CO3. Under a third of the stake takes nodes into a far term, which erases them](co3-two-more-ways-into-a-far-term.md) | a tester of the core |
+| [CO5. After nine wrong leaps, a new key is no cure](co5-nine-leaps-end-the-chain.md) | a tester of the core |
+| [CO7. A liar has confirmed blocks answered with 409](co7-liar-has-confirmed-blocks-refused.md) | a tester of the core |
+| [CO8. A roll-back turns an emptied witness into a sound one](co8-rolled-back-witness-passes-for-sound.md) | a tester of the core |
+| [CO9. One early block lets a liar close a million coming heights](co9-early-block-opens-a-term-to-a-liar.md) | a tester of the core |
 | [A compressed upload is signed as the block](compressed-upload-is-signed.md) | a tester |
+| [CP1. Seconds without enough CPU shut a member out for three minutes](cp1-shunned-after-a-shortage.md) | the outside tester of nodes that are short of CPU |
 | [A cut around the witnesses' seats leaves nodes ready without a confirmed block](cut-around-the-seats.md) | [the audit](../../audit/README.md#results), simulated |
 | [Loss and cuts wear out a node's lookouts](cut-in-two-steps.md) | reading, then simulated with 200 members |
 | [D1. After one write error, a request by hash gets 503 `disk` for good](d01-old-write-error-fails-a-fetch.md) | a tester of the store |
@@ -198,6 +291,10 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A node that heard a dead proposal first never gets the confirmed block](dead-header-blocks-its-rival.md) | testers of the core |
 | [The default `publish_quorum` does not follow a reloaded roster](default-quorum-ignores-a-reload.md) | a developer |
 | [The deployment files disagree with the node](deploy-files-disagree.md) | a tester of real hosts' faults |
+| [DN1. One skipped height stops a node that has one live pin of three](dn1-unproven-skip-stops-a-follower.md) | a tester of the fixes to searches and messages |
+| [DN2. While their share is full, admitted messages are lost on lossy paths](dn2-full-share-loses-messages.md) | a tester of the fixes to searches and messages |
+| [DN3. A restored producer skips delivered blocks in silence](dn3-restored-producer-skips-delivered-blocks.md) | a tester of the fixes to searches and messages |
+| [DN4. After an outage, a large message starves behind later, smaller ones](dn4-large-message-starves.md) | a tester of the fixes to searches and messages |
 | [E3. A node is ready while it repairs a block that has only just been published](e03-ready-while-a-new-block-is-repaired.md) | the sixth edition of the fault mixes |
 | [Early headers that wait keep a node from asking for those that its position has passed](early-headers-keep-out-passed-ones.md) | a developer, when a test came to fail on its own seed |
 | [A pause just after a node's start is not in its trace, so a test of `explain` fails now and then](early-pause-leaves-no-trace.md) | a developer |
@@ -214,6 +311,16 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A member that has only followers stays at 200 Mbit/s](followers-never-move-a-lone-members-rate.md) | [a benchmark of several cores](../cores.md) |
 | [Two followers that pin each other poll without a pause](followers-renew-each-others-polls.md) | a test |
 | [`fsck` can bring back the note of an earlier clean stop](fsck-brings-back-a-clean-stop.md) | a tester |
+| [G1 = I1. A node is ready without confirmed blocks whose headers wait](g1-waiting-header-excuses-a-block.md) | the outside tester of confirmations and handovers, and the outside tester of the clients |
+| [G11 = LD1. A founder that once had a quorum's stake revives the first epoch](g11-large-founder-revives-the-first-epoch.md) | the outside tester of confirmations and handovers, and the outside tester of the leads |
+| [G2, LD13, PB6. A node refuses the roster that is in force everywhere else](g2-returning-node-refuses-the-roster-in-force.md) | the outside testers of quorums (G2), of the others' leads (LD13), and of other projects' bug reports (PB6) |
+| [G3. A change of validators loses confirmed blocks](g3-handover-leaves-blocks-behind.md) | the outside tester of confirmations and handovers |
+| [G4 = LD8. A node is ready without confirmed blocks once the witnesses' horizon has fallen](g4-ready-after-the-horizon-falls.md) | the outside tester of confirmations and handovers, and the outside tester of the leads |
+| [G5. A handover closes heights that were in no dispute](g5-handover-closes-undisputed-heights.md) | the outside tester of confirmations and handovers |
+| [G8. A 201 with fewer copies than `publish_copies`](g8-fewer-copies-than-publish-copies.md) | the outside tester of confirmations and handovers |
+| [GD2. A false proof from the archive gets an honest node banned](gd2-false-proof-gets-a-node-banned.md) | the outside tester of bad input and guards |
+| [GD3. Idle readers of a topic fill the node's memory](gd3-idle-readers-fill-memory.md) | the outside tester of the guards |
+| [GD5. A stranger's entry steers the operator's terminal](gd5-entry-steers-the-terminal.md) | the outside tester of the guards |
 | [A hostile follower keeps another follower of its pin unready](greedy-follower-delays-tallies.md) | a review of [the tallies](../tallies.md) |
 | [H1. A peer that moves and keeps its name is not found for five minutes](h01-moved-sentry.md) | outside review |
 | [H2. A stalled reader of the log freezes the node](h02-stalled-log-freezes-the-node.md) | a tester of faults that other systems have had |
@@ -235,8 +342,17 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [A PUT is signed although its If-Match fails](http-preconditions-and-host.md) | a comparison with the specifications |
 | [A producer that lists few of its pins confirms a block that the others can deny](hub-confirms-without-its-pins.md) | a tester of the core |
 | [The only public member denies a confirmed block after it has lost its disk](hub-polls-pins-that-are-no-witnesses.md) | a tester of the operator's changes |
+| [I2. After its node has lost its disk, an intact archive is never asked](i2-archive-is-not-asked-after-a-lost-disk.md) | the outside tester of the clients |
+| [I3. After an outage, new messages are given up long before their 10 s](i3-messages-are-given-up-after-an-outage.md) | the outside tester of clients |
+| [I4. New witnesses take office without the blocks that await their verdicts](i4-judging-heirs-hold-nothing.md) | the outside tester of the clients |
+| [I5 and LD16. `client.py archive` skips blocks, and is silent about lost heights](i5-archive-skips-heights.md) | the outside tester of the clients (I5) and the outside tester of the leads (LD16) |
+| [I6. A comment in the roster file discards the roster that was put](i6-comment-discards-a-given-roster.md) | the outside tester of the clients and connectors |
+| [I7. A validator that leaves a simplex chain of 14 ends](i7-simplex-leaver-has-too-many-pins.md) | a tester of the clients |
+| [I8. The simplex example panics at a short timeout](i8-simplex-panics-at-a-short-timeout.md) | a tester of the clients |
 | [`init` lets producers take each other's heights, and entries get no salt](init-gives-no-turns.md) | reading |
 | [An island denies the blocks of a later term that has another jury](island-denies-the-next-terms-blocks.md) | a tester of the operator's changes |
+| [J5. Slow readers of beginnings keep whole blocks in memory](j5-slow-readers-of-beginnings.md) | the outside tester of streams |
+| [J8. `explain` misreads streamed blocks](j8-explain-misreads-streamed-blocks.md) | the outside tester of streams |
 | [Under jitter and bursts, an uplink stays a fifth above its line](jitter-hides-an-overshoot.md) | a developer, when `scenarios/bursty-loss.toml` came to break `polite` on its own seed |
 | [Joined runs outgrew a receiver's room for fragments](joined-runs-outgrow-reassembly.md) | a second reader |
 | [A request whose JSON body stalls keeps its connection for ever](json-body-has-no-timeout.md) | a tester of the clients and connectors |
@@ -256,6 +372,10 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [L12. A replayed echo costs 170 times a forged one](l12-replayed-echo-is-dear.md) | outside review |
 | [A block is late at a node whose neighbours all die while it arrives](late-after-all-neighbours-die.md) | a developer, when a fault mix came to fail on its own seed |
 | [On a fast chain, one producer's late blocks push each other out of memory](late-blocks-evict-each-other.md) | outside review, which saw an honest node wait 19 s for two small blocks. The lab reported nothing |
+| [LD3. A witness without its logs stays in office](ld3-witness-without-its-logs-stays-in-office.md) | the outside tester of leads |
+| [LD4. A handover copies no block that the old witnesses do not list](ld4-handover-copies-only-listed-blocks.md) | the outside tester of the leads |
+| [LD5. A power loss makes a node forget its first position](ld5-first-position-is-forgotten.md) | the outside tester of leads |
+| [LD7. Newcomers refound without the survivors' blocks](ld7-newcomers-refound-alone.md) | the outside tester of the leads |
 | [A long window made a handover outlast "ready"](long-window-slows-a-handover.md) | a simulated change of stake among four witnesses that keep 4,096 blocks |
 | [An upgraded node that lost its epoch counted as sound](lost-epoch-counts-as-migrated.md) | reading the code |
 | [A lot from a roster that is not in office makes a node ready](lot-of-another-roster.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
@@ -293,6 +413,11 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [O14. A change of key draws a warning about the position, and an upgrade that needs one draws none](o14-warnings-about-the-position-mislead.md) | a tester of the operator's tools |
 | [O15. `publish` ignores `first_height`, one error is not JSON, and `bearer` is refused](o15-small-faults-of-publish-and-the-api.md) | a tester of the operator's tools |
 | [One refusal beside absent witnesses lets a producer prune an unconfirmed block](one-refusal-ends-the-guard.md) | [a second reading](../second-reading-0.4.md) |
+| [OP1. A sole survivor confirms a height from before its refounding](op1-survivor-signs-below-the-refounding.md) | a tester of the operator's tools |
+| [OP2. A founder that is restored from an early backup confirms alone](op2-restored-founder-confirms-alone.md) | a tester of the operator's tools |
+| [OP3. A producer's own disowned block is `unconfirmed` without end](op3-disowned-own-block-has-no-final-answer.md) | an outside tester of the operator's tools |
+| [OP5. A reload during a signature stops the chain one window later](op5-reload-misses-the-block-being-signed.md) | an outside tester of the operator's tools |
+| [OP6. A new signer's key does not cure a wrong leap](op6-new-signer-key-does-not-cure-a-leap.md) | an outside tester of the operator's tools |
 | [Another network's roster was said to disown blocks](other-network-said-to-disown.md) | a new test |
 | [A producer's own block is delivered after its rival](own-block-follows-its-rival.md) | a model's reading |
 | [P1 = S1, C13. An honest producer gets a 201 for two blocks at one height](p01-two-confirmations-at-one-height.md) | outside review |
@@ -302,7 +427,13 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [P8 = K4. By hash, 404 for a block that is arriving, or after a pause](p08-by-hash-denies-a-block.md) | outside review |
 | [P13. One of several producers still signs after it has been cut off for 5 s](p13-cut-off-producer-still-signs.md) | outside review |
 | [A test of `cancel` fails now and then](padding-fails-a-test-of-cancel.md) | CI |
+| [PB1. A proxy's maintenance page passes for a confirmation, and for a block](pb1-maintenance-page-passes-for-a-block.md) | the outside tester of other projects' faults |
+| [PB4. Uploads without a length grow a fast producer past 1 GiB](pb4-chunked-uploads-fill-the-heap.md) | the outside tester of other projects' faults |
+| [PB7. An abstract `NOTIFY_SOCKET` is never told anything](pb7-abstract-notify-socket.md) | the outside tester of other projects' faults |
+| [PB8. A signer whose folder was swapped for a copy signs a height twice](pb8-signer-writes-to-a-moved-record.md) | the outside tester of other projects' faults |
+| [PB9. Clients with no token take a node past 1 GiB with unfinished headers](pb9-unfinished-headers-fill-memory.md) | the outside tester of other projects' faults |
 | [A pin's rival makes a follower give up the confirmed block](pins-rival-outvotes-the-confirmed-block.md) | [a second reading](../second-reading-0.4.md) |
+| [The manual's pipe confirms half a block if the builder dies](pipe-confirms-half-a-block.md) | the outside tester of other projects' faults |
 | [The disk stories of `cut-off` fail now and then, because the polluter has nothing to relay](polluter-has-nothing-to-relay.md) | a developer |
 | [`rhizome publish` advises a height from a node that is not ready](publish-advises-a-stale-height.md) | a tester of the clients and connectors |
 | [The Python client ends in a traceback if an answer is cut within its headers](python-client-fails-on-a-cut-answer.md) | a tester of the clients and connectors |
@@ -314,6 +445,12 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [R6. By hash is slow when only the producer holds the blocks](r06-by-hash-is-late-from-a-producer.md) | a tester of the core |
 | [R7. `cancel` does nothing if the header is not listed yet](r07-cancel-before-the-header.md) | a tester of the core |
 | [R8. A node whose neighbours keep more blocks deadlocks with its host](r08-full-node-deadlocks-with-its-host.md) | a tester of the core |
+| [RC1. A confirmed block gets a final 409 while the quorum is away](rc1-silence-becomes-a-409.md) | the outside tester who recorded requests under faults |
+| [RC2. One restored witness of four has confirmed blocks denied](rc2-one-restored-witness-denies-a-block.md) | the outside tester who judged a record of requests against the promises |
+| [RC3. A restored witness votes before it has caught up](rc3-restored-witness-votes-at-once.md) | the outside tester who recorded requests under faults |
+| [RC4. One empty disk of four gives a silent gap](rc4-one-empty-disk-gives-a-silent-gap.md) | the outside tester who judged a record of requests against the promises |
+| [RC6. A read by hash gets the 404 of an earlier search](rc6-later-call-gets-an-earlier-404.md) | the outside tester who judged a record of requests against the promises |
+| [RC8. Disks that are replaced one by one lose confirmed blocks](rc8-replaced-disks-lose-blocks.md) | the outside tester who recorded requests under faults |
 | [A node is ready before it has stored a rival](ready-before-the-rival-is-stored.md) | review. Simulated, and with real nodes on a failing disk |
 | [A node that refuses the loser at a height is ready without the winner](ready-without-the-winner.md) | reading the fix for [the new witnesses](heirs-hold-only-a-rival.md) |
 | [A relay revived a flood that was over, at its asker's expense](relay-revives-a-flood.md) | the test below, once other work had shifted the nodes' timers |
@@ -336,12 +473,27 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [S14. One failed write drops a delivery by hash](s14-failed-write-drops-a-rival.md) | outside review |
 | [S15. A repeated `PUT` gets 200 without the copies that it stands for](s15-repeated-put-without-copies.md) | outside review |
 | [S16. If the first start fails at one point, the data directory's name is never synced](s16-directory-name-is-never-synced.md) | outside review |
+| [SD10. A replaced roster comes back after one failed removal](sd10-replaced-roster-comes-back.md) | the outside tester of disks |
+| [SD2. Read errors at witnesses give a false "ready" and a false 404](sd2-failed-reads-make-a-node-ready.md) | the outside tester of disks |
+| [SD3. One failed read makes a producer prune an accepted block](sd3-failed-read-prunes-a-block.md) | the outside tester of disks |
+| [SD4. A failed read at a start is taken for an answer](sd4-failed-read-at-a-start-decides.md) | the outside tester of disks, and the other sites by reading |
+| [SD5. A signed block whose file is lost excuses the confirmed block at its height](sd5-lost-signed-block-excuses-another.md) | the outside tester of disks |
+| [SD7, LD14. Over 1,024 prunings at once turn proven skips into gaps](sd7-many-prunings-make-gaps-of-skips.md) | the outside testers of disks and of leads |
+| [SD8. A producer that cannot read `segments` at a start signs against its beginning](sd8-unread-segments-free-a-signed-height.md) | the outside tester of disks |
+| [SD9. With a remote signer, a 507 uses the height up](sd9-507-uses-up-a-signers-height.md) | the outside tester of disk faults |
 | [A hostile sentry, or a producer that shares one, can crowd out a hidden producer's polls](sentries-crowd-out-polls.md) | a developer, from a tester's lead |
 | [The simplex chain takes an unreadable `progress` file for genesis](simplex-takes-unreadable-progress-for-genesis.md) | a tester of the clients and connectors |
 | [The simplex example votes before its store has the block](simplex-votes-before-it-syncs.md) | a tester |
 | [Many small producers can erase the nodes that have no host](small-producers-lead-relays.md) | reading, once the witnesses had stakes |
 | [A sole witness proves a skip over a height that it has closed](sole-witness-proves-a-closed-skip.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
 | [A producer that is the only witness stays busy](sole-witness-stays-busy.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
+| [SR2. After a cured leap, a restart unguards accepted blocks](sr2-cured-leap-unguards-accepted-blocks.md) | a tester of the fixes to the store and rosters |
+| [SR3. A restart deletes an accepted block without consent](sr3-restart-deletes-an-accepted-block.md) | a tester of the fixes to the store and rosters |
+| [SR4. An unreadable hint stops a start](sr4-unreadable-hint-stops-a-start.md) | a tester of the fixes to the store and rosters |
+| [SR7. A shorter window deletes abandoned blocks](sr7-shorter-window-deletes-abandoned-blocks.md) | a tester of the fixes to the store and rosters |
+| [ST3. Abandoned requests by hash stall a node, and hide its blocks](st3-abandoned-searches-stall-a-node.md) | the outside tester of stress and catch-up |
+| [ST4. A clock that is set back hides far blocks](st4-clock-step-hides-a-far-block.md) | the outside tester of stress and catch-up |
+| [ST5. A block that only a follower holds is denied](st5-block-at-a-follower-is-denied.md) | the outside tester of stress and catch-up |
 | [A sentry that is out of touch hides a larger roster from its producer](stale-sentry-outvotes-a-fresh-one.md) | a tester of the core |
 | [A pin that was paused makes its follower deny a confirmed block](stalled-pin-answers-as-of-earlier.md) | a tester of the core |
 | [Four stalled uploads make every other `PUT` `busy`](stalled-uploads-take-all-room.md) | a tester |
@@ -374,6 +526,18 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [T24. A block that waits for receipts across a reload keeps the old quorum](t24-waiting-block-keeps-the-old-quorum.md) | a tester of the fix of [T15](t15-old-roster-makes-a-minority-enough.md) |
 | [T25. A returning node is ready with neither block of a disputed height](t25-ready-at-a-disputed-height.md) | a tester of the promises |
 | [A test's node cannot start now and then, because another test has its port](tests-take-each-others-ports.md) | CI |
+| [TK1. A repeated `publish` takes a second height after the producer has lost its disk](tk1-repeated-publish-after-a-lost-disk.md) | a tester of the fixes to the clients |
+| [TK2. `client.py --config` does not find the node's own token](tk2-python-settings-miss-the-token.md) | a tester of the fixes to the clients |
+| [TK3. A listener whose proof has failed is still believed](tk3-failed-proof-is-believed.md) | a tester of the fixes to the clients |
+| [TK4. A node that shares the token vouches for a relay](tk4-sibling-vouches-for-a-relay.md) | a tester of the fixes to the clients |
+| [TK5. A full API stops `rhizome publish`](tk5-full-api-stops-publish.md) | a tester of the fixes to the clients |
+| [TK6. On stock Python, `client.py follow` misses blocks of a fast chain](tk6-python-follower-is-too-slow.md) | a tester of the fixes to the clients |
+| [TK7. An old spare token comes back](tk7-spare-token-comes-back.md) | a tester of the fixes to the clients |
+| [TK8. The archive reports a height as both missed and archived](tk8-archive-misses-and-keeps-a-height.md) | a tester of the fixes to the clients |
+| [TL1. A repeated `publish` confirms the same bytes at two heights](tl1-repeated-publish-races-the-delivery.md) | a second tester of the fixes to the clients |
+| [TL2. A restarted producer that may sign without a majority does not](tl2-publish-needs-a-majority.md) | a second tester of the fixes to the clients |
+| [TL3. A leftover token locks the clients out of an open node](tl3-leftover-token-locks-clients-out.md) | a second tester of the fixes to the clients |
+| [TL4. Changing the token ends `client.py archive`](tl4-token-change-ends-the-archive.md) | a second tester of the fixes to the clients |
 | [A `Transport` forgets its cut-offs at a restart](transport-forgets-cut-offs.md) | a developer |
 | [U1 = S13. A block that came by hash first is not offered after a restart](u01-promoted-rival-is-not-recorded.md) | outside review |
 | [U5. A judging client that was away for some minutes gets next to no blocks](u05-judge-that-was-away-starves.md) | outside review |
@@ -402,6 +566,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [U36. `publish_rival` succeeds and the block is lost, once there are 16 rivals](u36-own-rival-is-dropped.md) | a tester of the clients |
 | [U37. A repeated `PUT` of a block that the witnesses have pruned says `unconfirmed` for ever](u37-pruned-block-stays-unconfirmed.md) | a tester of the clients |
 | [U38. Beside one lying neighbour, heights outside the chain say `fetching`](u38-liar-keeps-a-height-fetching.md) | a tester of the clients |
+| [A change is made in spite of an unknown option](unknown-options-are-ignored.md) | the outside tester of other projects' faults |
 | [The documents do not say that an unread stream is closed](unread-stream-is-closed-unsaid.md) | a developer |
 | [Unused rounds fire `RhizomeGap` for ever](unused-rounds-fire-the-alert.md) | a tester of real hosts' faults |
 | [V1. After `cancel`, one lost packet keeps the block coming](v01-cancelled-block-keeps-coming.md) | a tester of the promises |
@@ -415,6 +580,9 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [`rhizome watch` skips blocks if its stream breaks before the first event](watch-skips-blocks-before-its-first-event.md) | a tester of the clients and connectors |
 | [With a wide horizon, a node that has missed 300 blocks deadlocks with its host](wide-horizon-deadlocks-with-a-host.md) | a tester |
 | [A witness that moved on alone was never ready again](witness-moves-to-an-abandoned-epoch.md) | a simulated change of stake that was undone within 30 ms |
+| [WT1. Backups that are restored one by one give a height two confirmed blocks](wt1-restored-witnesses-vouch-for-the-loser.md) | a tester of the fixes to the witnesses |
+| [WT2 = WT4. A block that only its producer has passes for a confirmed one](wt2-stray-block-is-inherited.md) | a tester of the fixes to the witnesses |
+| [WT3. A block beyond the horizon keeps a restarted witness out of office](wt3-early-block-stops-a-returning-witness.md) | a tester of the fixes to the witnesses |
 | [X4. After a common power loss an empty node catches up on nothing](x04-power-loss-forgets-the-position.md) | a tester of the watermark |
 | [X5. With one producer, a node whose host is behind never catches up](x05-sole-producer-leads-nobody.md) | a tester of the watermark |
 | [X6. In a trusted roster one producer erases nodes whose hosts have spoken](x06-trusted-leap-erases-the-window.md) | a tester of the watermark |
@@ -425,3 +593,14 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 | [Y3. Four neighbours take all of a node's places for relays by hash](y03-four-neighbours-take-all-relays.md) | a tester of the link and the rations |
 | [Y4. Valid manifests of a neighbour's own blocks can take a core](y04-manifests-of-relayed-blocks-take-a-core.md) | a tester of the link and the rations |
 | [Y5. With a horizon over 64, a node keeps more than 64 early blocks](y05-wide-horizon-keeps-more-early-blocks.md) | a tester of the link and the rations |
+| [Z1 = LD2. Witnesses that return after a refounding confirm a height again](z1-returned-witnesses-revive-their-epoch.md) | the outside tester of the operator's tools, and the outside tester of the leads |
+| [Z10. A confirmed block gets 409 after a refounding](z10-confirmed-block-refused-after-a-refounding.md) | the outside tester of the operator's tools |
+| [Z11. A node keeps twice the most that `config check` prints](z11-node-keeps-more-than-config-check-says.md) | the outside tester of the operator's tools |
+| [Z12. The first block of a chain that begins above 2^20 is a leap](z12-first-block-of-a-high-chain-is-a-leap.md) | the outside tester of the operator's tools |
+| [Z2 = LD6. A few upgraded nodes confirm and deny blocks beside 0.3.0](z2-upgraded-minority-founds-an-epoch.md) | the outside tester of the operator's tools, and the outside tester of the leads |
+| [Z3. A restart with a lower `retain_blocks` prunes accepted blocks](z3-shorter-window-prunes-unconfirmed-blocks.md) | the outside tester of the operator's tools |
+| [Z5. The main metric leaves the latest blocks out](z5-missed-blocks-are-not-counted-as-late.md) | the outside tester of the operator's tools |
+| [Z6. `--config` of a leaver reloads, reports on and publishes at another node](z6-config-flag-finds-another-node.md) | the outside tester of the operator's tools |
+| [Z7. `reload --dry-run` reloads a node of 0.3.0](z7-dry-run-reloads-an-old-node.md) | the outside tester of the operator's tools |
+| [Z8. A damaged inode of `api-token` stops a producer until `fsck`](z8-damaged-token-file-stops-a-producer.md) | the outside tester of the operator's tools |
+| [Z9. A witness that a reload hides reports a lost quorum](z9-hidden-member-reports-a-lost-quorum.md) | the outside tester of the operator's tools |
