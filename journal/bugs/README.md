@@ -14,6 +14,8 @@ These are the open and partly fixed bugs, worst first.
 | If a trusted producer [signs a whole window of wrong, far heights](b1-window-of-far-heights-ends-the-chain.md), nodes without a position prune the confirmed blocks, and no key can go on at the true height. | Set `positions = "given"`, or a clock. |
 | A sole producer's block that skips up to 2^20 heights [uses them up, even once it is disowned](z4-disowned-block-keeps-the-heights-below-it.md). | Go on above that block. `positions = "given"` prevents it. |
 | On a fast chain, a node that is short of CPU reports gaps [after a pause](cp3-links-time-out-in-own-socket.md), or [as a follower with an empty disk](cp4-starved-follower-gives-up-blocks.md). | Give it more CPU, and raise `retain_blocks`. |
+| If all nodes restart without a producer's entry, [its confirmed blocks can become gaps](sr1-objection-ends-without-consent.md) at nodes that were away. | Run `rhizome config check` before each restart. |
+| After a dispute, [backups that are restored in turn can lose the confirmed block, or confirm its rival](wt1-restored-witnesses-vouch-for-the-loser.md), if a witness is out of reach each time. | Restore only while all others are in reach, or start with an empty disk. |
 
 ### Wrong answers
 
@@ -40,12 +42,14 @@ These are the open and partly fixed bugs, worst first.
 |---|---|
 | After a power loss [a producer stays `busy`](sd1-power-loss-keeps-a-producer-busy.md) while one witness is down and another has a shorter window. | Bring the witness back. Give all the same window. |
 | With one public member, [no node is ready after most of its pins have restarted](rc5-hub-is-never-ready-after-a-restart.md). | Restart the public member. |
-| Where terms have different witnesses, [a node with an empty disk never catches up](ld9-empty-node-asks-the-first-terms-witnesses.md) if the first term's are down, or it was the only one. | List the same witnesses for all terms. |
+| Where terms have different witnesses, [a node with an empty disk never catches up](ld9-empty-node-asks-the-first-terms-witnesses.md) if the first term's are down, or [it was the only one](op7-first-producer-revives-its-epoch.md). | List the same witnesses for all terms. |
 | If stakes change every few seconds, [no handover may follow for a minute or more](ld10-steady-changes-of-stake-stop-handovers.md). The old stakes go on confirming. | Wait for each change to take office. |
 | [A witness with over two thirds of the stake that loses its disk](g6-large-witness-never-returns.md) never takes office again, and nothing is confirmed. | Refound. |
 | [Two of three witnesses stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md), until the third is back. | Have four witnesses. |
 | If several producers may sign any height, [two of three witnesses confirm nothing](ld12-two-of-three-confirm-nothing-under-any.md), although `status` says that two suffice. | Have four witnesses, or take turns. |
 | After its position has leapt, [a node may stay unready for a window](confirmed-block-finds-no-place.md). So may [a follower whose pins have refused a confirmed block](pins-starve-a-follower.md). | Fetch the block by hash, or wait for newer ones. |
+| [A sparse chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md). | Give the nodes the position. |
+| If a producer with a third of the stake has signed beyond the horizon, [restarted nodes can stay unready](rt7-early-block-keeps-restarted-nodes-unready.md) until the chain gets there. | Sign only within the horizon. |
 
 ### Blocks that do not come, or come slowly
 
@@ -114,7 +118,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. Findings that are one bug share a file.
 
-## Open (63)
+## Open (65)
 
 | Bug | Found by |
 |---|---|
@@ -173,16 +177,18 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [PB5. When members die, repeats of small messages take most of the uplink](pb5-repeats-take-the-uplink.md) | the outside tester of other projects' faults |
 | [A follower stays unready for a block that its pins do not deliver](pins-starve-a-follower.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [RC5. With one public member, a plain restart leaves every node unready](rc5-hub-is-never-ready-after-a-restart.md) | the outside tester of the record of requests |
+| [RT7. A large producer's early block keeps restarted nodes unready](rt7-early-block-keeps-restarted-nodes-unready.md) | a second tester of the fixes to the witnesses |
 | [SD1. After a power loss a producer stays `busy`, although a quorum is up](sd1-power-loss-keeps-a-producer-busy.md) | the outside tester of disks |
 | [SD6. The lost file of a rival is not fetched again](sd6-lost-file-of-a-rival-is-never-fetched.md) | the outside tester of disks |
 | [SR1. A start's objection ends without consent](sr1-objection-ends-without-consent.md) | a tester of the fixes to the store and rosters |
+| [SR5. A sparse chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md) | a tester of the fixes to the store and rosters |
 | [ST2. A returning follower loses blocks that its pins hold](st2-returning-follower-loses-blocks.md) | the outside tester of stress and catch-up |
 | [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 | [A producer that has no record of a 201 answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [Z4. A disowned block still uses up the heights that it skipped](z4-disowned-block-keeps-the-heights-below-it.md) | the outside tester of the operator's tools |
 
-## Partly fixed (36)
+## Partly fixed (37)
 
 | Bug | Found by |
 |---|---|
@@ -220,10 +226,11 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [T22. A producer behind a closed NAT confirms nothing if a third of its witnesses are behind one too](t22-closed-nats-stop-confirmations.md) | a tester of the promises |
 | [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
 | [V5. On a fast chain, a node that was away for less than the window loses blocks](v05-fast-chain-outruns-catch-up.md) | a tester of the promises |
+| [WT1. Backups that are restored one by one give a height two confirmed blocks](wt1-restored-witnesses-vouch-for-the-loser.md) | a tester of the fixes to the witnesses |
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (377)
+## Fixed (378)
 
 | Bug | Found by |
 |---|---|
@@ -295,6 +302,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [DN2. While their share is full, admitted messages are lost on lossy paths](dn2-full-share-loses-messages.md) | a tester of the fixes to searches and messages |
 | [DN3. A restored producer skips delivered blocks in silence](dn3-restored-producer-skips-delivered-blocks.md) | a tester of the fixes to searches and messages |
 | [DN4. After an outage, a large message starves behind later, smaller ones](dn4-large-message-starves.md) | a tester of the fixes to searches and messages |
+| [DN5. An archive's lookup that timed out counts as "no"](dn5-timed-out-archive-counts-as-no.md) | a tester of the fixes to searches and messages |
 | [E3. A node is ready while it repairs a block that has only just been published](e03-ready-while-a-new-block-is-repaired.md) | the sixth edition of the fault mixes |
 | [Early headers that wait keep a node from asking for those that its position has passed](early-headers-keep-out-passed-ones.md) | a developer, when a test came to fail on its own seed |
 | [A pause just after a node's start is not in its trace, so a test of `explain` fails now and then](early-pause-leaves-no-trace.md) | a developer |
@@ -490,6 +498,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [SR2. After a cured leap, a restart unguards accepted blocks](sr2-cured-leap-unguards-accepted-blocks.md) | a tester of the fixes to the store and rosters |
 | [SR3. A restart deletes an accepted block without consent](sr3-restart-deletes-an-accepted-block.md) | a tester of the fixes to the store and rosters |
 | [SR4. An unreadable hint stops a start](sr4-unreadable-hint-stops-a-start.md) | a tester of the fixes to the store and rosters |
+| [SR6. An upgrade puts a retired producer back in office](sr6-upgrade-revives-a-retired-producer.md) | a tester of the fixes to the store and rosters |
 | [SR7. A shorter window deletes abandoned blocks](sr7-shorter-window-deletes-abandoned-blocks.md) | a tester of the fixes to the store and rosters |
 | [ST3. Abandoned requests by hash stall a node, and hide its blocks](st3-abandoned-searches-stall-a-node.md) | the outside tester of stress and catch-up |
 | [ST4. A clock that is set back hides far blocks](st4-clock-step-hides-a-far-block.md) | the outside tester of stress and catch-up |
@@ -580,7 +589,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [`rhizome watch` skips blocks if its stream breaks before the first event](watch-skips-blocks-before-its-first-event.md) | a tester of the clients and connectors |
 | [With a wide horizon, a node that has missed 300 blocks deadlocks with its host](wide-horizon-deadlocks-with-a-host.md) | a tester |
 | [A witness that moved on alone was never ready again](witness-moves-to-an-abandoned-epoch.md) | a simulated change of stake that was undone within 30 ms |
-| [WT1. Backups that are restored one by one give a height two confirmed blocks](wt1-restored-witnesses-vouch-for-the-loser.md) | a tester of the fixes to the witnesses |
 | [WT2 = WT4. A block that only its producer has passes for a confirmed one](wt2-stray-block-is-inherited.md) | a tester of the fixes to the witnesses |
 | [WT3. A block beyond the horizon keeps a restarted witness out of office](wt3-early-block-stops-a-returning-witness.md) | a tester of the fixes to the witnesses |
 | [X4. After a common power loss an empty node catches up on nothing](x04-power-loss-forgets-the-position.md) | a tester of the watermark |

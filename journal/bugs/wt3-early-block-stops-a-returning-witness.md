@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [RC3](rc3-restored-witness-votes-at-once.md). The witness owed that block, but might not fetch it on so few members' word.
 
-**Fix.** A returning witness does not wait for such a block. A handover waits 45 s, and closes the height.
+**Fix.** A returning witness does not wait for such a block. A handover waits 45 s, and closes the height. The first version waited that long twice (RT8).
 
 **Test.** `a_block_beyond_the_horizon_keeps_no_witness_out_of_office` in `crates/rhizome-lab/tests/control_plane/returns.rs`.
 

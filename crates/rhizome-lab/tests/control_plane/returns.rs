@@ -73,13 +73,45 @@ fn a_block_beyond_the_horizon_keeps_no_witness_out_of_office() {
             net.start(2)
         }
         net.tell([0, 2], 0);
-        net.run(if is_handover { 100_000 } else { 5000 });
+        net.run(if is_handover { 55_000 } else { 5000 });
         assert_eq!(put(&mut net, 1, 1), Ok(()), "in a handover: {is_handover}");
     }
 }
 
+/// Open: see `journal/bugs/rt7-early-block-keeps-restarted-nodes-unready.md`.
+#[test]
+#[should_panic = "an early block keeps it unready"]
+fn nor_does_it_keep_one_unready_if_its_producer_has_a_third_of_the_stake() {
+    let mut all = members(4, 2);
+    all.iter_mut().zip([34, 22, 22, 22]).for_each(|(member, stake)| member.stake = stake);
+    let mut net = running(4, roster(all, Schedule::Any).with_positions(Positions::Given));
+    net.tell(0..4, 0);
+    assert_eq!(net.publish(0, 5000, bytes(5000, 1000, 0)), Ok(()));
+    net.run(1000);
+    net.start(0);
+    net.run(5000);
+    net.stop(3);
+    net.start(2);
+    net.tell([0, 2], 0);
+    net.run(10_000);
+    net.start(3);
+    net.tell([3], 0);
+    assert!(net.run_until(60_000, |net| net.is_ready(2)), "an early block keeps it unready");
+}
+
 #[test]
 fn a_restored_witness_that_delivers_the_loser_does_not_vouch_for_it() {
+    restore_two_in_turn(700);
+}
+
+/// Open: see `journal/bugs/wt1-restored-witnesses-vouch-for-the-loser.md`.
+#[test]
+#[should_panic = "in office without the winner"]
+fn nor_does_one_that_is_cut_off_from_the_winners_producer_for_longer() {
+    restore_two_in_turn(15_000);
+}
+
+fn restore_two_in_turn(cut_ms: u64) {
     let all = roster(members(4, 2), Schedule::Any).with_positions(Positions::Trusted);
     let mut net = running(4, all);
     let backups = [2, 3].map(|node| (node, net.nodes[node].disk.clone()));
@@ -96,10 +128,13 @@ fn a_restored_witness_that_delivers_the_loser_does_not_vouch_for_it() {
         // The winner's producer is the last to answer.
         cut_off(&mut net, [0]);
         net.start(node);
-        net.run_until(700, |net| net.nodes[node].mesh.as_ref().unwrap().post().is_in_office());
+        net.run_until(cut_ms, |net| net.nodes[node].mesh.as_ref().unwrap().post().is_in_office());
         cut_off(&mut net, []);
         net.run(20_000);
-        assert!(net.nodes[node].disk.inherited.contains_key(&name(&net, 0, 1)));
+        assert!(
+            net.nodes[node].disk.inherited.contains_key(&name(&net, 0, 1)),
+            "in office without the winner"
+        );
         assert!(net.mesh(node).post().is_in_office());
     }
     assert!(!net.confirm(1, 1).is_safe());

@@ -169,7 +169,8 @@ impl Copy {
         let closings = done.into_iter().map(|way| Closing::of(&sources(way), table));
         let Closing { closed, bound, unattested } =
             closings.min_by_key(|closing| closing.unattested)?;
-        let listened = now - *self.possible_at.get_or_insert(now);
+        let possible_at = if self.owed.beyond > 0 { now - waited } else { now };
+        let listened = now - *self.possible_at.get_or_insert(possible_at);
         let may_close = match unattested {
             0 => closed.highest().is_none() || has_heard_all || listened >= LISTEN_FOR,
             _ => unattested <= MAX_UNATTESTED && listened >= DOUBT_FOR,
