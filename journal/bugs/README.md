@@ -48,7 +48,7 @@ These are the open and partly fixed bugs, worst first.
 | [Two of three witnesses stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md), until the third is back. | Have four witnesses. |
 | If several producers may sign any height, [two of three witnesses confirm nothing](ld12-two-of-three-confirm-nothing-under-any.md), although `status` says that two suffice. | Have four witnesses, or take turns. |
 | After its position has leapt, [a node may stay unready for a window](confirmed-block-finds-no-place.md). So may [a follower whose pins have refused a confirmed block](pins-starve-a-follower.md). | Fetch the block by hash, or wait for newer ones. |
-| [A sparse chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md). | Give the nodes the position. |
+| [A sparse chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md). | Lower the old key's `last_height` to its last block. |
 | If a producer with a third of the stake has signed beyond the horizon, [restarted nodes can stay unready](rt7-early-block-keeps-restarted-nodes-unready.md) until the chain gets there. | Sign only within the horizon. |
 
 ### Blocks that do not come, or come slowly
