@@ -50,6 +50,7 @@ These are the open and partly fixed bugs, worst first.
 | After its position has leapt, [a node may stay unready for a window](confirmed-block-finds-no-place.md). So may [a follower whose pins have refused a confirmed block](pins-starve-a-follower.md). | Fetch the block by hash, or wait for newer ones. |
 | [A sparse chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md). | Lower the old key's `last_height` to its last block. |
 | If a producer with a third of the stake has signed beyond the horizon, [restarted nodes can stay unready](rt7-early-block-keeps-restarted-nodes-unready.md) until the chain gets there. | Sign only within the horizon. |
+| With a very long window, [a backlog of unconfirmed blocks hangs its producer](st1-backlog-hangs-the-producer.md). | Wait for each block's 201. |
 
 ### Blocks that do not come, or come slowly
 
@@ -118,7 +119,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. Findings that are one bug share a file.
 
-## Open (65)
+## Open (66)
 
 | Bug | Found by |
 |---|---|
@@ -182,6 +183,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [SD6. The lost file of a rival is not fetched again](sd6-lost-file-of-a-rival-is-never-fetched.md) | the outside tester of disks |
 | [SR1. A start's objection ends without consent](sr1-objection-ends-without-consent.md) | a tester of the fixes to the store and rosters |
 | [SR5. A sparse chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md) | a tester of the fixes to the store and rosters |
+| [ST1. A long backlog of unconfirmed blocks hangs its producer](st1-backlog-hangs-the-producer.md) | the outside tester of stress |
 | [ST2. A returning follower loses blocks that its pins hold](st2-returning-follower-loses-blocks.md) | the outside tester of stress and catch-up |
 | [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
