@@ -128,7 +128,9 @@ fn restore_two_in_turn(cut_ms: u64) {
         // The winner's producer is the last to answer.
         cut_off(&mut net, [0]);
         net.start(node);
-        net.run_until(cut_ms, |net| net.nodes[node].mesh.as_ref().unwrap().post().is_in_office());
+        net.run_until(cut_ms, |net| {
+            net.nodes[node].mesh.as_ref().expect("it runs").post().is_in_office()
+        });
         cut_off(&mut net, []);
         net.run(20_000);
         assert!(
