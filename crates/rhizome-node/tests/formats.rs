@@ -146,6 +146,11 @@ async fn format_7_opens_whole() {
 }
 
 #[tokio::test]
-async fn blocks_of_formats_5_to_7_are_served_to_a_node_with_an_empty_disk() {
-    tokio::join!(is_served("5"), is_served("6"), is_served("7"));
+async fn format_9_opens_whole() {
+    opens_whole("9", 9, Origin::Own).await;
+}
+
+#[tokio::test]
+async fn blocks_of_formats_5_to_9_are_served_to_a_node_with_an_empty_disk() {
+    tokio::join!(is_served("5"), is_served("6"), is_served("7"), is_served("9"));
 }

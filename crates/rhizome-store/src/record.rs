@@ -260,7 +260,7 @@ impl Label {
     const CHECKSUM_KEY: &[u8; 32] = b"rhizome v1 data directory label.";
 
     /// The format that this release writes. It [migrates](super::migration) earlier ones.
-    pub const FORMAT: u32 = 9;
+    pub const FORMAT: u32 = 10;
 
     pub fn new(network: [u8; 32], key: PublicKey) -> Self {
         Self { format: Self::FORMAT, network, key, origin: Origin::Own, log_id: [0; _] }
