@@ -95,6 +95,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [A ledger for each neighbour](ledger.md) | current | |
 | [A bound on all that a peer can cause](bounds.md) | current | |
 | [The attacks, and what they cost](attacks.md) | history | |
+| [Conflicts](conflicts.md) | current | |
 
 ## When is a block safe?
 

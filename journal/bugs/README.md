@@ -23,7 +23,6 @@ These are the open and partly fixed bugs, worst first.
 |---|---|
 | In a roster of three, [two processes with one key can both get a 201](b23-twins-both-get-201.md) for one height. | Start a standby only once the first process is certainly gone, or have four witnesses. |
 | After a broken stream and a lost disk, [a producer can sign against its own beginning](b15-wiped-producer-contradicts-its-stream.md). Readers get `withdrawn`, and others may keep evidence. | Begin the second try with all that you sent, or skip the height. |
-| A follower that was away during a dispute [may deliver the loser and never say `disputed`](g10-returning-follower-is-told-of-no-dispute.md), if all its pins delivered that. | Compare each hash with your chain's, and fetch by hash. |
 | If a block's write fails while a later `PUT` is open, [the failed height gets 409](b53-later-block-closes-a-failed-height.md) when you try again. | Put a block only once the one before has its answer. |
 | [A confirmed block that is put again gets no 200](b32-old-confirmed-block-is-refused.md) if the witnesses have pruned it and its producer has not. | Give the producer no longer window than the witnesses. |
 | [A hidden member says "ready and healthy"](op8-hidden-member-is-healthy-too-soon.md) while a change of validators still waits. | Ask a public member before you stop the leavers. |
@@ -88,9 +87,6 @@ These are the open and partly fixed bugs, worst first.
 | What you see | What to do |
 |---|---|
 | A near hostile member [can keep a block that is fetched by hash from being delivered](co6-false-offer-keeps-a-block-undelivered.md), and have `/proof` give its own header. The bytes are right. | Keep the answer's bytes, and check who has signed a proof. |
-| Under `schedule = "any"`, [another producer's block at a height hides a double signature](g9-third-block-hides-the-evidence.md) there. | Let producers take turns, or compare the blocks' proofs yourself. |
-| [Evidence from a stream is never listed](pb3-evidence-from-a-stream-is-never-listed.md), and eight such cases keep out all others against that producer. | Watch `rhizome_equivocations_total`, and move the files out of `evidence/`. |
-| [Evidence can be lost without a word](ld17-evidence-is-lost-after-disputed.md), in a power loss just after `disputed`, or to a damaged file. | Ask several nodes for it, and keep a copy. |
 | A third of the members, even with no stake, [can keep a new network from starting](co10-members-without-stake-stop-a-founding.md). | Found it without them, and admit them later. |
 | `cut-off`: [bad pieces that are never used can go unseen](m11-bad-pieces-go-unseen.md), and [a crash can give a polluter another batch](crash-before-a-ban-is-synced.md). | Nothing. None is used or passed on. |
 | A member beside the producer that sends undecodable pieces, or several that lie about everything, [add about 200 ms to the p99](attackers-cost-over-a-quarter.md). | Nothing. Blocks stay on time. |

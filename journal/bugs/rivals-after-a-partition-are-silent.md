@@ -10,4 +10,4 @@
 
 **Test.** `two_sides_of_a_partition_that_have_different_blocks_for_a_height_find_that_out` in `crates/rhizome-lab/tests/control_plane/headers.rs`.
 
-**Cost.** A new frame, of at most 0.7 kB a second for each node, by calculation. A height that is pruned before the two sides meet is not compared.
+**Cost.** A new frame, of at most 0.7 kB a second for each node, by calculation. [Pruned heights](b33-dispute-at-a-pruned-height.md) were added later.

@@ -3,6 +3,7 @@
 //! Two headers that are live at once meet as they flood. Those that took different sides of a partition
 //! never do, and inventories name only heights. So each node keeps sending a random neighbour fingerprints
 //! of some of its blocks. A neighbour that has another block asks for the header, which is the proof.
+//! Known rivals are among those blocks, for a neighbour that has missed the dispute, and so are pruned blocks.
 
 use std::time::Duration;
 
@@ -12,24 +13,30 @@ use rhizome_link::Time;
 use rhizome_multicast::neighbours::{Neighbour, Neighbours};
 use rhizome_multicast::slot::Sender;
 use rhizome_multicast::uplink::Uplink;
-use rhizome_wire::names::{BlockHash, Height};
+use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::wire::{Fingerprint, Frame, MAX_ASKED};
 
+use crate::disputes::Disputes;
 use crate::table::{Dispute, Table};
 
-/// With the default window, two nodes that have only each other compare a given height every 2 s on average.
+/// The places in a frame for rivals, and for pruned blocks.
+const EXTRA_PLACES: usize = MAX_ASKED / 4;
+/// With the default window, two nodes that have only each other compare a given height every 3 s on average.
 const SEND_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Comparisons {
     send_at: Time,
+    frames_sent: usize,
+    /// The pruned blocks take turns, downwards from this height.
+    next_pruned: Height,
 }
 
 impl Comparisons {
     pub fn handle_upkeep(
         &mut self,
         now: Time,
-        table: &Table,
+        (table, disputes): (&Table, &Disputes),
         neighbours: &Neighbours,
         uplink: &mut Uplink,
         rng: &mut impl Rng,
@@ -39,18 +46,32 @@ impl Comparisons {
         }
         self.send_at = now + SEND_EVERY;
         let Some((_, to)) = neighbours.iter().choose(rng) else { return };
-        let names = table.newest_first().map(|entry| entry.header.name()).sample(rng, MAX_ASKED);
+        let listed = table.newest_first().map(|entry| entry.header.name()).sample(rng, MAX_ASKED);
+        let mut names = disputes.rivals(table).sample(rng, EXTRA_PLACES);
+        names.extend(self.next_pruned(table.floor(), disputes));
+        // A sample's order is not random, so those that find no place must not always be the last.
+        let first = self.frames_sent.checked_rem(listed.len()).unwrap_or(0);
+        names.extend(listed[first..].iter().chain(&listed[..first]).take(MAX_ASKED - names.len()));
+        self.frames_sent = self.frames_sent.wrapping_add(1);
         let fingerprints = names.iter().map(|name| (name.height, fingerprint(to, name.hash)));
         uplink.queue_control(to.id, &Frame::Fingerprints(fingerprints.collect()));
+    }
+
+    fn next_pruned(&mut self, floor: Height, disputes: &Disputes) -> Vec<BlockName> {
+        let pruned = disputes.delivered_up_to(self.next_pruned.min(floor)).take(EXTRA_PLACES);
+        let names = Vec::from_iter(pruned.map(|header| header.name()));
+        self.next_pruned = names.get(EXTRA_PLACES - 1).map_or(floor, |last| last.height.below());
+        names
     }
 }
 
 /// Asks a neighbour for its headers at the heights where it has another block, unless a rival is known there.
+/// At a pruned height the neighbour gets this node's header instead, since it may have pruned its own.
 pub fn handle_fingerprints(
     now: Time,
     from: Sender,
     fingerprints: &[(Height, Fingerprint)],
-    table: &Table,
+    (table, disputes): (&Table, &Disputes),
     neighbours: &Neighbours,
     uplink: &mut Uplink,
 ) {
@@ -58,12 +79,18 @@ pub fn handle_fingerprints(
     else {
         return;
     };
-    let differing = fingerprints.iter().filter(|&&(height, theirs)| {
-        table.listed(height).is_some_and(|entry| {
-            entry.dispute < Dispute::Rival && fingerprint(sender, entry.header.hash()) != theirs
-        })
-    });
-    let heights: Vec<_> = differing.map(|&(height, _)| height).collect();
+    let mut heights = Vec::new();
+    for &(height, theirs) in fingerprints {
+        let chosen = disputes.chosen(height, table);
+        let Some(ours) = chosen.filter(|ours| fingerprint(sender, ours.hash()) != theirs) else {
+            continue;
+        };
+        if let Some(entry) = table.listed(height) {
+            heights.extend((entry.dispute < Dispute::Rival).then_some(height));
+        } else if uplink.allow_reply(now, from.slot) {
+            uplink.queue_control(from.id, &Frame::Header { age: None, header: ours.as_bytes() });
+        }
+    }
     if !heights.is_empty() {
         uplink.queue_control(from.id, &Frame::HeaderRequest(heights));
     }

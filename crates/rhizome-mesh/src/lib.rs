@@ -36,6 +36,7 @@ mod answers;
 mod bulletins;
 mod canvass;
 mod comparisons;
+mod disputes;
 mod epochs;
 mod fetcher;
 mod gate;
@@ -60,6 +61,7 @@ pub use rhizome_multicast::allowance::Allowance;
 pub use rhizome_multicast::backend;
 pub use rhizome_multicast::backend::{Backend, Ristretto};
 pub use rhizome_multicast::config::{Config, ConfigError, Tuning};
+pub use rhizome_multicast::conflicts::{Conflict, Conflicts, EVIDENCE_PER_PRODUCER};
 pub use rhizome_multicast::event::{
     Beginning, Block, CutOff, Event, Fetched, MAX_EPOCH_LEN, Message, NoBlock, Origin, Rates,
     Recovered,

@@ -171,6 +171,8 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
             Frame::BulletinRequest(BulletinRequest { keepers: [6; 8], numbers: vec![0, 3, 300] }),
         ),
         ("fingerprints", Frame::Fingerprints(vec![(Height(7), [6; 8])])),
+        ("conflict", Frame::Conflict([&[1; 3], &[2; 2]])),
+        ("conflict-heard", Frame::ConflictHeard(Height(7), [6; 16])),
         ("forward", Frame::Forward(&[11; 4])),
         (
             "poll",
@@ -297,7 +299,7 @@ fn frames_change_only_with_the_version() {
     let frames: Vec<u8> =
         vectors().into_iter().chain(epoch_vectors()).flat_map(|(_, bytes)| bytes).collect();
     let hash = blake3::hash(&frames).to_hex();
-    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (12, "ad29f4535bf5e7fa"));
+    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (13, "68548cd5a962baa8"));
 }
 
 #[test]

@@ -9,6 +9,8 @@ use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::Span;
 use serde::{Deserialize, Serialize};
 
+use crate::conflicts::Conflict;
+
 /// A whole block, with all that is needed to serve it to another node.
 #[derive(Clone, Debug)]
 pub struct Block {
@@ -166,6 +168,10 @@ pub struct Recovered {
     pub unfinished: Vec<(SignedHeader, Bytes)>,
     /// The last [`Event::Segment`] of each height above the floor that has no block of this node's.
     pub segments: Vec<Bytes>,
+    /// Each [`Event::Conflict`] that is kept, oldest first.
+    pub conflicts: Vec<Conflict>,
+    /// Blocks that were delivered and have been pruned, as far as the disk remembers their headers.
+    pub pruned: Vec<SignedHeader>,
     /// Peers that stay cut off.
     pub cut_offs: Vec<CutOff>,
     /// The keys of the last neighbours.
@@ -266,6 +272,8 @@ pub enum Event {
         /// The block that this node takes unasked, and the other.
         hashes: [BlockHash; 2],
     },
+    /// Keep these headers for [`Recovered::conflicts`]. Any [`Event::Evidence`] and [`Event::Disputed`] for them follow.
+    Conflict(Conflict),
     /// The watermark has risen: no height up to this one is ever delivered again. Record that
     /// durably, with a gap for each height that was not delivered, and then remove the blocks.
     Prune {

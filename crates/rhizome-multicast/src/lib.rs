@@ -20,6 +20,7 @@ pub use rhizome_neighbours::{config, neighbourhood, neighbours, score, time};
 
 // Plain data.
 pub mod backend;
+pub mod conflicts;
 pub mod event;
 pub mod evidence;
 pub mod report;

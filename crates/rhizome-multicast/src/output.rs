@@ -4,14 +4,10 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use rhizome_link::{PeerId, Time};
-use rhizome_wire::header::SignedHeader;
-use rhizome_wire::wire::Frame;
 
 use crate::backend::Backend;
 use crate::event::Event;
-use crate::evidence::Equivocation;
 use crate::job::{BlockId, Task};
-use crate::neighbours::Neighbours;
 use crate::report::Counters;
 use crate::score::Observation;
 use crate::time::{Timer, Timers};
@@ -51,32 +47,6 @@ impl<B: Backend> Output<B> {
             reports: VecDeque::new(),
             timers: Timers::default(),
             counters: Counters::default(),
-        }
-    }
-
-    /// Tells the host of a second header for a height, if that is for another block. Neighbours are told
-    /// too, since most nodes have only neighbours that heard the same header first.
-    pub fn report_conflict(
-        &mut self,
-        first: &SignedHeader,
-        second: &SignedHeader,
-        neighbours: &Neighbours,
-    ) {
-        let height = first.height();
-        if let Ok(Equivocation { producer, .. }) = Equivocation::claimed_by(first, second) {
-            let [first, second] =
-                [first, second].map(|bytes| Bytes::copy_from_slice(bytes.as_bytes()));
-            self.events.push_back(Event::Evidence { producer, height, first, second });
-        }
-        if first.hash() != second.hash() {
-            self.events
-                .push_back(Event::Disputed { height, hashes: [first.hash(), second.hash()] });
-            for header in [first, second].map(SignedHeader::as_bytes) {
-                let frame = Frame::Header { age: None, header };
-                neighbours
-                    .iter()
-                    .for_each(|(_, neighbour)| self.uplink.queue_control(neighbour.id, &frame));
-            }
         }
     }
 

@@ -213,6 +213,8 @@ impl Neighbours {
                     | Frame::Backlist(_)
                     | Frame::HeaderRequest(_)
                     | Frame::BulletinRequest(_)
+                    | Frame::Conflict(_)
+                    | Frame::ConflictHeard(..)
                     | Frame::Query(_)
                     | Frame::GeneratorsRequest(_)
             )
@@ -345,6 +347,8 @@ impl Neighbours {
             Frame::Message(_) | Frame::Forward(_) => true,
             // The module `bulletins` rations the checks and the answers.
             Frame::Bulletins(_) | Frame::BulletinRequest(_) => true,
+            // The module `disputes` rations the checks.
+            Frame::Conflict(_) | Frame::ConflictHeard(..) => true,
             // The verifier rations what these cost. A dropped piece could be a bad one that goes unseen.
             Frame::Piece(..) | Frame::Manifest { .. } => true,
             // These cost little more than their decryption, and what they start has its own ration.

@@ -2,7 +2,9 @@
 
 use std::io;
 
-use rhizome_mesh::{BlockHash, Equivocation, EvidenceError, PublicKey, Roster, SignedHeader};
+use rhizome_mesh::{
+    BlockHash, Conflict, Equivocation, EvidenceError, PublicKey, Roster, SignedHeader,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -41,7 +43,8 @@ impl Case {
         if is_claimed { Ok(()) } else { Err(CaseError::OtherClaim) }
     }
 
-    fn of(headers: &[SignedHeader; 2]) -> Self {
+    fn of(conflict: &Conflict) -> Self {
+        let headers = conflict.headers();
         Self {
             producer: headers[0].fields().producer,
             height: headers[0].height().0,
@@ -52,7 +55,8 @@ impl Case {
 }
 
 impl Node {
-    /// The first eight cases against each producer, former members and keys too, by height. This reads files, and blocks.
+    /// The cases of the window and the first eight against each producer, former members and keys too, by height. This may
+    /// read files, and block.
     pub fn evidence(&self) -> io::Result<Vec<Case>> {
         let (roster, pairs) = (self.roster(), self.0.shared.store.evidence()?);
         let holds = |case: &Case| {

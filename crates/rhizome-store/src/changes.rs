@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rhizome_mesh::{BlockHash, BlockName, CutOff, PublicKey};
+use rhizome_mesh::{BlockName, Conflict, CutOff, PublicKey};
 
 use super::Store;
 use super::group_commit::Staged;
@@ -33,12 +33,9 @@ impl Store {
 }
 
 impl Changes<'_> {
-    /// Records two blocks for one height, unless that was done before a restart.
-    pub fn disputed(&mut self, height: u64, hashes: [BlockHash; 2]) {
-        let fact = Fact::Disputed { height, hashes };
-        if !self.staged.ledger().has(&fact) {
-            self.staged.push(fact);
-        }
+    /// Records a dispute or evidence, unless that was done before a restart.
+    pub fn conflict(&mut self, conflict: &Conflict) {
+        self.staged.ledger().conflict(conflict).into_iter().for_each(|fact| self.staged.push(fact));
     }
 
     /// Lets go of every block up to a height. See [`Ledger::pruning`](super::Ledger::pruning).

@@ -1,11 +1,13 @@
 //! What the log says, in memory, and the rules for what may be added to it. It holds only records
 //! that are durable, and does no I/O, so the simulator's disks keep the same ledger.
 
+mod conflicts;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rhizome_mesh::{
-    BlockName, CutOff, Height, Origin, PublicKey, Rates, Recovered, SignedHeader, Span,
+    BlockName, Conflicts, CutOff, Height, Origin, PublicKey, Rates, Recovered, SignedHeader, Span,
 };
 use tracing::error;
 
@@ -65,6 +67,8 @@ pub struct Ledger {
     promoted: BTreeMap<u64, u64>,
     signed: BTreeMap<u64, u64>,
     cut_offs: BTreeMap<PublicKey, u64>,
+    /// Each with the index of the last of its three records.
+    conflicts: Conflicts<u64>,
     /// The deliveries before [`Fact::Retired`].
     retired: BTreeMap<u64, u64>,
     /// The index of that record, or 0.
@@ -101,6 +105,7 @@ impl Ledger {
             retired: empty(),
             retired_before: 0,
             cut_offs: BTreeMap::new(),
+            conflicts: Conflicts::default(),
             highest: BTreeMap::new(),
             lowest: None,
             early_gaps: BTreeMap::new(),
@@ -152,6 +157,8 @@ impl Ledger {
                 .collect(),
             segments: found.segments.into_iter().map(|segment| segment.signed).collect(),
             cut_offs: self.cut_offs().cloned().collect(),
+            conflicts: self.conflicts(),
+            pruned: self.pruned().filter_map(parse).collect(),
             neighbours: found.neighbours,
             rates: found.rates,
             released: Height(found.released),
@@ -304,7 +311,8 @@ impl Ledger {
                 self.retired.append(&mut self.delivered);
                 self.retired_before = record.index;
             }
-            Fact::Disputed { .. } | Fact::Pruned { .. } | Fact::Unknown(_) | Fact::Lost => {}
+            Fact::Disputed { .. } | Fact::Conflict { .. } => self.end_conflict(record.index),
+            Fact::Conflicting(_) | Fact::Pruned { .. } | Fact::Unknown(_) | Fact::Lost => {}
         }
         if self.heights().next().is_some_and(|lowest| lowest <= record.floor) {
             self.retired.clear();
@@ -317,6 +325,7 @@ impl Ledger {
         for names in [&mut self.rivals, &mut self.inherited, &mut self.confirmed] {
             names.retain(|name, _| name.height > Height(record.floor));
         }
+        self.conflicts.prune(Height(record.floor));
         self.records.insert(record.index, record);
     }
 
@@ -342,8 +351,11 @@ impl Ledger {
                     Fact::CutOff(cut_off) => self.cut_offs.get(&cut_off.key),
                     &Fact::Gap { from, to } => self.early_gaps.get(&(from, to)),
                     Fact::Retired => Some(index).filter(|_| !self.retired.is_empty()),
-                    Fact::Disputed { .. }
-                    | Fact::Pruned { .. }
+                    Fact::Conflicting(Header { height, .. })
+                    | Fact::Conflict { height }
+                    | Fact::Disputed { height, .. } => Some(index)
+                        .filter(|&&index| conflicts::relies_on(&self.conflicts, *height, index)),
+                    Fact::Pruned { .. }
                     | Fact::Disinherited { .. }
                     | Fact::Lifted { .. }
                     | Fact::Unknown(_)
@@ -391,6 +403,7 @@ impl Ledger {
             + blocks
             + retired
             + others
+            + self.conflicts.names().len() * conflicts::RECORDS as usize
             + self.highest.len()
             + usize::from(self.lowest.is_some())
     }
@@ -545,9 +558,11 @@ impl Ledger {
             .range(..self.oldest_recent())
             .filter_map(|(_, record)| self.entry_of(record));
         let is_pruned = |height| height <= self.floor() && self.retired(height).is_none();
-        old.filter(
-            move |entry| !matches!(entry, Entry::Delivered(block) if is_pruned(block.height)),
-        )
+        old.filter(move |entry| match entry {
+            Entry::Delivered(Delivery { height, .. })
+            | Entry::Disputed(Disputed { height, .. }) => !is_pruned(*height),
+            Entry::Gap(_) => true,
+        })
     }
 
     /// The first entry after `position`, which is moved past it.

@@ -1,13 +1,13 @@
 //! What a node keeps on disk, and the order of writes that makes a delivery happen exactly once.
 //!
 //! ```text
-//! deliveries.log, deliveries.mirror   what was delivered, missed, signed, pruned and cut off
+//! deliveries.log, deliveries.mirror   what was delivered, missed, signed, disputed, pruned and cut off
 //! deliveries.stopped                  the node stopped cleanly, so the mirror has every record
 //! reserve                             space for rewriting the log on a full disk
 //! blocks/HEIGHT                       a block's bytes and manifests
 //! blocks/HEIGHT-HASH                  the same for a block that was asked for by hash, or inherited
 //! blocks/HEIGHT-HASH.*                an unconfirmed block that is kept beside the window, or its mark
-//! evidence/PRODUCER-HEIGHT            two conflicting things that one producer signed
+//! evidence/PRODUCER-HEIGHT            a copy of two conflicting headers in the log
 //! neighbours                          whom to dial first
 //! rates                               how fast the node's line was
 //! given-position                      empty; the node's host gives it the position
@@ -41,6 +41,7 @@ mod disk;
 mod disowned;
 mod entry;
 mod epoch;
+mod evidence;
 mod given_roster;
 mod group_commit;
 mod ledger;
@@ -94,7 +95,6 @@ use self::record::Record;
 pub use self::record::{Fact, Header, Label, Segment};
 use self::reserve::Reserve;
 use self::segments::Segments;
-pub use self::side_files::{EVIDENCE_PER_PRODUCER, Evidence};
 
 /// The most blocks that a store keeps beside the window: rivals, and those that are set aside.
 pub const MAX_EXTRA_BLOCKS: usize = ledger::MAX_RIVALS + set_aside::PLACES;
@@ -126,7 +126,7 @@ pub enum OpenError {
 
 /// One node's durable state.
 ///
-/// Locks are taken in this order: a height's draft, `rival_files` or `segments`, `commits` or `log`, `reserve`,
+/// Locks are taken in this order: a height's draft, `rival_files`, `segments` or `evidence`, `commits` or `log`, `reserve`,
 /// `ledger`, `unsound`.
 pub struct Store {
     disk: Arc<dyn Disk>,
@@ -148,6 +148,7 @@ pub struct Store {
     /// The least room for abandoned blocks, in bytes.
     room_found: AtomicU64,
     segments: Mutex<Segments>,
+    evidence: Mutex<evidence::Folder>,
     /// The heights whose files may need removing once the floor has passed them.
     leftovers: Mutex<BTreeSet<u64>>,
     /// An append failed, so the log file may hold a record that the ledger does not. Until the log
@@ -213,6 +214,7 @@ impl Store {
             abandoned: Mutex::default(),
             room_found: AtomicU64::new(0),
             segments: Mutex::default(),
+            evidence: Mutex::default(),
             leftovers: Mutex::default(),
             log_in_doubt: AtomicBool::new(false),
             file_errors: Mutex::default(),
@@ -226,6 +228,8 @@ impl Store {
         if let Err(error) = store.reserve.keep(&*store.disk) {
             warn!(%error, "cannot reserve space for the log; no block is stored until there is some");
         }
+        // The store reports a failure, and the node tries again.
+        let _ = store.file_evidence();
         Ok((store, found))
     }
 

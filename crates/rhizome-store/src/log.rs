@@ -24,8 +24,8 @@ use super::disk::{Disk, Writable};
 pub use super::disk::{LOG, MIRROR, STOPPED};
 use super::record::{Label, LogId, Record, SLOT};
 
-/// Far more than a log grows to, with a cut-off for every member of the largest roster.
-const MAX_LOG_BYTES: usize = 64 << 20;
+/// More than a log grows to, with a cut-off and evidence for every member of the largest roster.
+const MAX_LOG_BYTES: usize = 1 << 30;
 
 /// Writes records to both files.
 pub struct Log {

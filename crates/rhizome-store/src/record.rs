@@ -57,6 +57,12 @@ pub enum Fact {
     },
     /// This producer has had the receipts that confirm a block.
     Confirmed(BlockName),
+    /// One of a conflict's two headers. They count once a [`Fact::Disputed`] or a [`Fact::Conflict`] follows both.
+    Conflicting(Header),
+    /// Ends a conflict of which clients get no event: one with a segment, or one that they have had.
+    Conflict {
+        height: u64,
+    },
     /// Two blocks have been signed for this height.
     Disputed {
         height: u64,
@@ -163,6 +169,11 @@ impl Record {
                 slot.put_u64_le(*height);
                 hashes.iter().for_each(|hash| slot.put_slice(&hash.0));
             }
+            Fact::Conflicting(header) => put_header(&mut slot, 32, header),
+            Fact::Conflict { height } => {
+                slot.put_u8(33);
+                slot.put_u64_le(*height);
+            }
             Fact::Signed(header) => put_header(&mut slot, 3, header),
             Fact::Pruned { height } => {
                 slot.put_u8(7);
@@ -218,6 +229,8 @@ impl Record {
                 height: Height(number(body)?),
                 hash: array(body)?.into(),
             }),
+            32 => Fact::Conflicting(header(body)?),
+            33 => Fact::Conflict { height: number(body)? },
             5 => Fact::Lifted { key: array(body)?.into() },
             // Kind 6 is taken: 0.2.0 wrote it for heights that it called skipped.
             7 => Fact::Pruned { height: number(body)? },

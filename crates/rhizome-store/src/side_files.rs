@@ -8,11 +8,11 @@ use std::fmt::Display;
 use std::io;
 
 use bytes::Bytes;
-use rhizome_mesh::{BlockHash, Height, PublicKey, Rates, SignedHeader, Span};
+use rhizome_mesh::{BlockHash, Height, PublicKey, Rates, Span};
 use tracing::error;
 
+use super::Store;
 use super::lookup::{Lookup, unreadable};
-use super::{EVIDENCE, NEW, Store};
 
 const NEIGHBOURS: &str = "neighbours";
 const RATES: &str = "rates";
@@ -24,60 +24,8 @@ const MAX_COUNTED_BYTES: usize = 1 << 17;
 const ENTERED: &str = "entered";
 const MAX_REMEMBERED_SPANS: usize = 8192;
 const MAX_REMEMBERED_NEIGHBOURS: usize = 64;
-/// One case proves that a producer signed twice, so a few are plenty. The room is each producer's
-/// own, and the first cases stay, so that none can crowd out the evidence against another or against
-/// itself.
-pub const EVIDENCE_PER_PRODUCER: usize = 8;
-
-/// The headers of two different blocks that one producer has signed for a height.
-#[derive(Debug, PartialEq)]
-pub struct Evidence {
-    pub producer: PublicKey,
-    pub height: u64,
-    pub first: Bytes,
-    pub second: Bytes,
-}
 
 impl Store {
-    /// Keeps both parts, one to a line in hex, in `evidence/PRODUCER-HEIGHT`.
-    pub fn keep_evidence(&self, evidence: &Evidence) -> io::Result<()> {
-        let Evidence { producer, height, first, second } = evidence;
-        let prefix = format!("{}-", hex::encode(producer));
-        let files = self.disk.list(EVIDENCE)?;
-        let cases =
-            files.iter().filter(|(name, _)| name.starts_with(&prefix) && !self.is_void(name));
-        let kept: Vec<u64> =
-            cases.filter_map(|(name, _)| name[prefix.len()..].parse().ok()).collect();
-        if kept.len() < EVIDENCE_PER_PRODUCER && !kept.contains(height) {
-            let text = format!("{}\n{}\n", hex::encode(first), hex::encode(second));
-            self.disk.replace(&format!("{EVIDENCE}/{prefix}{height}"), text.as_bytes())?;
-        }
-        // An earlier call may have failed just here.
-        self.disk.sync_dir(EVIDENCE)
-    }
-
-    /// Whether a file of evidence has two headers for one block, as releases up to 0.3.0 kept after an honest
-    /// restart. It must not keep out a true case.
-    fn is_void(&self, name: &str) -> bool {
-        matches!(self.read_evidence(name), Ok(Some([first, second])) if first.name() == second.name())
-    }
-
-    /// The headers in each file of evidence that has two. Nothing about them has been verified.
-    pub fn evidence(&self) -> io::Result<Vec<[SignedHeader; 2]>> {
-        let files = match self.disk.list(EVIDENCE) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            files => files?,
-        };
-        let whole = files.iter().filter(|(name, _)| !name.ends_with(NEW));
-        whole.filter_map(|(name, _)| self.read_evidence(name).transpose()).collect()
-    }
-
-    fn read_evidence(&self, name: &str) -> io::Result<Option<[SignedHeader; 2]>> {
-        let text = self.disk.read(&format!("{EVIDENCE}/{name}"), 2048)?;
-        let header = |line| SignedHeader::parse(&hex::decode(line).ok()?).ok();
-        Ok(Vec::from_iter(text.split(|&byte| byte == b'\n').filter_map(header)).try_into().ok())
-    }
-
     /// Notes whom to dial first after a restart. It is only a hint, so it is not synced.
     pub fn remember_neighbours(&self, keys: &[PublicKey]) -> io::Result<()> {
         let mut bytes: Vec<u8> = keys.iter().flat_map(|key| key.0).collect();
@@ -172,7 +120,7 @@ impl Store {
     }
 
     /// A write that is tried again and fails alike is logged once.
-    fn report(&self, name: &'static str, error: String) {
+    pub(super) fn report(&self, name: &'static str, error: String) {
         let former = self.file_errors.lock().insert(name, error.clone());
         if former.as_ref() != Some(&error) {
             error!("{error}");

@@ -215,6 +215,7 @@ impl Host for Memory {
             // There is no disk to prepare, and so no receipt to give.
             FromMesh::Chunk { .. }
             | FromMesh::Segment(_)
+            | FromMesh::Conflict(_)
             | FromMesh::Discard { .. }
             | FromMesh::Overtaken { .. }
             | FromMesh::GivenPosition

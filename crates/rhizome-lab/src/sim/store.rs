@@ -245,8 +245,8 @@ impl Store {
                 });
             }
             Write::Note(Note::Confirmed(name)) => self.record_confirmed(name),
-            Write::Note(Note::Disputed { height, hashes }) => {
-                self.record_once(node::Fact::Disputed { height, hashes })
+            Write::Note(Note::Conflict(conflict)) => {
+                self.ledger.conflict(&conflict).into_iter().for_each(|fact| self.append(fact))
             }
             Write::Note(Note::Prune { height, last_block }) => self.prune(height, last_block),
             Write::GivenPosition => self.was_given_position = true,
@@ -270,7 +270,7 @@ impl Store {
             Write::Entered(spans) => self.entered = spans,
             Write::Released(height) => self.released = height,
             Write::Rates(rates) => self.rates = rates,
-            Write::Ahead(_) | Write::Discard { .. } | Write::Note(Note::Evidence(_)) => {}
+            Write::Ahead(_) | Write::Discard { .. } => {}
         }
         None
     }
@@ -333,12 +333,6 @@ impl Store {
 
     pub fn record_confirmed(&mut self, name: BlockName) {
         self.ledger.confirmation(name).into_iter().for_each(|fact| self.append(fact));
-    }
-
-    fn record_once(&mut self, fact: node::Fact) {
-        if !self.ledger.has(&fact) {
-            self.append(fact);
-        }
     }
 
     fn record_cut_off(&mut self, cut_off: CutOff) {

@@ -1,10 +1,11 @@
 //! Which headers enter, and the disputes between them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rhizome_lab::sim::Hollow;
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{Header, Height, Roster, Schedule};
+use rhizome_mesh::{Admission, Header, Height, Roster, Schedule};
 
 use crate::epochs::{cut_off, put};
 use crate::net::{Disk, Net, TURNS, bytes, identity, members, pin, roster};
@@ -138,9 +139,7 @@ fn a_live_header_for_a_closed_height_is_acknowledged() {
     assert!(answers.try_iter().any(|height| height == Height(1)));
 }
 
-/// Open: see `journal/bugs/g10-returning-follower-is-told-of-no-dispute.md`.
 #[test]
-#[should_panic = "the follower has only the loser, and knows of no dispute"]
 fn a_follower_that_was_away_learns_of_a_dispute_that_its_pins_know() {
     let mut all = members(8, 2);
     all[1].stake = 0;
@@ -169,9 +168,7 @@ fn a_follower_that_was_away_learns_of_a_dispute_that_its_pins_know() {
     );
 }
 
-/// Open: see `journal/bugs/g9-third-block-hides-the-evidence.md`.
 #[test]
-#[should_panic = "the third block has hidden the double signature"]
 fn a_double_signature_is_evidence_although_another_producer_has_a_block_there() {
     let evidence_after = |shown: &[(usize, u64)]| {
         let mut net = Net::new(5, roster(members(5, 2), Schedule::Any));
@@ -192,4 +189,76 @@ fn a_double_signature_is_evidence_although_another_producer_has_a_block_there() 
         case,
         "the third block has hidden the double signature"
     );
+}
+
+#[test]
+fn a_double_signature_is_evidence_although_the_judge_refuses_both_blocks() {
+    let mut net = Net::new(5, roster(members(5, 2), Schedule::Any));
+    net.start_all();
+    net.tell(0..5, 1);
+    (0..5).for_each(|node| net.mesh(node).set_judge(Arc::new(|_: &Header| Admission::Ignore)));
+    for (height, variant) in (1..=20).flat_map(|height| [(height, 1), (height, 2)]) {
+        net.show(1, 4, &net.dud(1, height, variant));
+        net.run(500);
+    }
+    net.run(5000);
+    let first_cases = Vec::from_iter((1..=8).map(|height| (identity(1).key(), height)));
+    for node in 2..5 {
+        assert_eq!(net.nodes[node].disk.evidence, first_cases, "node {node}");
+        assert_eq!(net.mesh(node).header(Height(1)), None);
+    }
+}
+
+#[test]
+fn a_node_that_was_away_for_longer_than_the_window_gets_the_evidence_from_restarted_nodes() {
+    let mut net = Net::new(5, roster(members(5, 1), Schedule::Any));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 8);
+    net.start_all();
+    net.stop(4);
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.show(0, 1, &net.dud(0, 1, 7));
+    chain(&mut net, 2..=60, 700, &[]);
+    assert!(net.mesh(1).is_closed(Height(1)));
+    (0..4).for_each(|node| net.stop(node));
+    net.loss = 0.2;
+    net.start_all();
+    for node in 1..5 {
+        let Disk { evidence, disputed, .. } = &net.nodes[node].disk;
+        assert_eq!((evidence, disputed), (&vec![(identity(0).key(), 1)], &vec![1]), "node {node}");
+    }
+}
+
+#[test]
+fn two_sides_of_a_partition_find_their_dispute_although_one_has_pruned_the_height() {
+    let mut all = members(8, 2);
+    all[1].stake = 0;
+    let mut net = Net::new(8, roster(all, Schedule::Any));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 8);
+    net.start_all();
+    net.tell(0..8, 1);
+    cut_off(&mut net, [1, 6, 7]);
+    assert_eq!(net.publish(1, 1, bytes(1, 1000, 1)), Ok(()));
+    for height in 1..=60 {
+        net.tell([0, 2, 3, 4, 5], height);
+        assert_eq!(put(&mut net, 0, height), Ok(()));
+        net.run(500);
+    }
+    assert!(net.mesh(2).is_closed(Height(1)) && net.undelivered(6, 1..=1) == 0);
+    cut_off(&mut net, []);
+    net.tell(0..8, 60);
+    let is_known = |net: &Net| net.nodes.iter().all(|node| node.disk.disputed == [1]);
+    assert!(net.run_until(60_000, is_known), "some node never says `disputed`");
+}
+
+#[test]
+fn a_member_that_may_not_produce_disputes_no_height() {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+    net.start_all();
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    let [honest, one, other] = [net.signed[0].clone(), net.dud(3, 1, 1), net.dud(3, 1, 2)];
+    for first in [&honest, &one] {
+        net.inject(3, 2, &Frame::Conflict([first.as_bytes(), other.as_bytes()]));
+    }
+    net.run(5000);
+    assert!(net.nodes.iter().all(|node| node.disk.disputed.is_empty()));
 }

@@ -40,11 +40,7 @@ impl<B: Backend> Mesh<B> {
                 }
                 table::Change::Live(id, born) => self.go_live(now, id, born),
                 table::Change::Closed(id) => self.producer.handle_closed(id),
-                table::Change::Conflict(first, second) => self.multicast.out.report_conflict(
-                    &first,
-                    &second,
-                    &self.multicast.around.neighbours,
-                ),
+                table::Change::Conflict(first, second) => self.handle_rival_header(&first, &second),
                 table::Change::Event(Event::Rival(block)) => {
                     let height = block.header.height();
                     self.multicast.out.events.push_back(Event::Rival(block));
@@ -83,16 +79,20 @@ impl<B: Backend> Mesh<B> {
         age: Option<Duration>,
         bytes: &[u8],
     ) {
+        let Ok(header) = SignedHeader::parse_any(bytes) else {
+            return self.multicast.out.observe(from.id, Observation::Malformed);
+        };
+        self.compare_header(now, from, &header);
         let Mesh { table, multicast, .. } = self;
         let born = multicast
             .around
             .neighbours
             .get(from.slot)
             .and_then(|sender| sender.date_header(now, age));
-        match SignedHeader::parse_any(bytes) {
-            Ok(segment) if segment.is_segment() => self.handle_segment(now, from, segment, born),
-            Ok(header) => self.gate.handle_header(now, from, (header, born), table, multicast),
-            Err(_) => multicast.out.observe(from.id, Observation::Malformed),
+        if header.is_segment() {
+            self.handle_segment(now, from, header, born);
+        } else {
+            self.gate.handle_header(now, from, (header, born), table, multicast);
         }
     }
 
@@ -242,6 +242,9 @@ impl<B: Backend> Mesh<B> {
 
     /// The disk's answer to [`Event::Complete`]. A refused block is offered again later.
     pub fn handle_stored(&mut self, now: Time, height: Height, stored: bool) {
+        if let Some(entry) = self.table.listed(height).filter(|_| stored) {
+            self.disputes.record_delivered(&entry.header);
+        }
         self.table.handle_stored(now, height, stored, &mut self.multicast);
         self.polls.review(now, &Holdings { table: &self.table, gate: &self.gate });
     }

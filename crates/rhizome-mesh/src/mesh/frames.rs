@@ -177,18 +177,18 @@ impl<B: Backend> Mesh<B> {
             Frame::Manifest { .. } => self.handle_data(now, from, &frame, payload),
             Frame::Feedback(feedback) => self.handle_feedback(now, from, number, &feedback),
             Frame::Header { age, header } => self.handle_header(now, from, age, header),
-            Frame::HeaderRequest(heights) => answers::headers(
-                now,
-                from,
-                &heights,
-                (&self.table, &self.multicast.transfers),
-                &mut self.multicast.out.uplink,
-            ),
-            Frame::Fingerprints(all) => {
-                let table = &mut self.table;
-                let Multicast { around, out: Output { uplink, .. }, .. } = &mut self.multicast;
-                comparisons::handle_fingerprints(now, from, &all, table, &around.neighbours, uplink)
+            Frame::HeaderRequest(heights) => {
+                self.disputes.handle_request(slot, &heights);
+                let Multicast { transfers, out, .. } = &mut self.multicast;
+                answers::headers(now, from, &heights, (&self.table, transfers), &mut out.uplink);
             }
+            Frame::Fingerprints(all) => {
+                let known = (&self.table, &self.disputes);
+                let Multicast { around, out: Output { uplink, .. }, .. } = &mut self.multicast;
+                comparisons::handle_fingerprints(now, from, &all, known, &around.neighbours, uplink)
+            }
+            Frame::Conflict(headers) => self.handle_conflict(now, from, headers),
+            Frame::ConflictHeard(height, tag) => self.disputes.handle_heard(slot, (height, tag)),
             Frame::Adverts(all) => {
                 all.into_iter().for_each(|advert| self.multicast.handle_advert(now, slot, advert))
             }

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod by_hash;
+mod conflicts;
 mod frames;
 #[cfg(feature = "hostile")]
 mod hostile;
@@ -30,6 +31,7 @@ use rhizome_trace::{Decision, Quantity, Stage};
 use crate::bulletins::Bulletins;
 use crate::canvass::Canvasses;
 use crate::comparisons::Comparisons;
+use crate::disputes::Disputes;
 use crate::epochs::Epochs;
 use crate::fetcher::Fetcher;
 use crate::gate::Gate;
@@ -60,6 +62,7 @@ pub struct Mesh<B: Backend> {
     skip_survey: SkipSurvey,
     bulletins: Bulletins,
     comparisons: Comparisons,
+    disputes: Disputes,
     fetcher: Fetcher,
     inquiries: Inquiries,
     loads: Loads,
@@ -91,6 +94,7 @@ impl<B: Backend> Mesh<B> {
             inventories: Inventories::new(now, config),
             bulletins: Bulletins::recover::<B>(&recovered.bulletins, &config.roster),
             comparisons: Comparisons::default(),
+            disputes: Disputes::new(&recovered),
             fetcher: Fetcher::new(around.congestion.downlink_rate()),
             inquiries: Inquiries::default(),
             loads: Loads::default(),
@@ -153,6 +157,9 @@ impl<B: Backend> Mesh<B> {
                 self.commit_ahead(now);
             }
             Outcome::Header { from, header, born, signed } => {
+                if signed {
+                    self.disputes.handle_signed(now, &header, table, &mut out.events);
+                }
                 if self.gate.handle_verified(from, (&header, born), signed, table, around, out) {
                     if header.is_segment() {
                         self.handle_signed_segment(now, from, header, born);

@@ -40,6 +40,7 @@ impl<B: Backend> Mesh<B> {
         self.multicast.intake.join(slot, key);
         self.inventories.join(slot);
         self.bulletins.join(slot);
+        self.disputes.join(slot);
         self.loads.join(slot);
         self.searches.join(slot);
         self.refresh_links(now);
@@ -57,6 +58,7 @@ impl<B: Backend> Mesh<B> {
         self.multicast.out.uplink.drop_riders(id);
         self.inventories.leave(slot);
         self.searches.leave(slot);
+        self.disputes.leave(slot);
         self.gate.leave(slot);
         self.multicast
             .transfers

@@ -48,6 +48,7 @@ impl<B: Backend> Mesh<B> {
     /// Sets the judge, which from now on sees every header before the node takes any piece of its block.
     pub fn set_judge(&mut self, judge: Arc<dyn Judge>) {
         self.gate.set_judge(judge);
+        self.disputes.has_judge = true;
     }
 
     /// Names the next few producers, soonest first, so that their trees are ready. The list is a

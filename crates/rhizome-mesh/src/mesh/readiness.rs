@@ -217,7 +217,8 @@ impl<B: Backend> Mesh<B> {
         inventories.send(now, table.position().get(), table.heights(), neighbours, uplink);
         let lacking = |slot, inventory: &_| self.gate.lacking(slot, inventory, table, config);
         inventories.request_headers(now, lacking, neighbours, uplink, rng);
-        self.comparisons.handle_upkeep(now, table, neighbours, uplink, rng);
+        self.comparisons.handle_upkeep(now, (table, &self.disputes), neighbours, uplink, rng);
+        self.disputes.handle_upkeep(now, table.floor(), neighbours, uplink);
         let resent = self.producer.poll_resend(now, (table, transfers), inventories, around);
         out.events.extend(resent.map(|name| Event::Load { name }));
         self.fetcher.handle_upkeep(now, table, inventories, &mut self.multicast);

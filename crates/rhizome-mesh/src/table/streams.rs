@@ -12,7 +12,6 @@ use bytes::Bytes;
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::event::{Beginning, Event};
-use rhizome_multicast::evidence::Equivocation;
 use rhizome_multicast::job::BlockId;
 use rhizome_multicast::multicast::Multicast;
 use rhizome_multicast::time::LIVE_FOR;
@@ -20,7 +19,7 @@ use rhizome_multicast::transfers::Transfers;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::Height;
 
-use super::{Change, Dispute, Entry, Table, key_of, keys};
+use super::{Change, Entry, Table, key_of, keys};
 
 /// A producer signs no segment for a stream that began to leave longer ago than this.
 pub(crate) const MAX_STREAM_AGE: Duration = Duration::from_secs(15);
@@ -36,10 +35,10 @@ impl Table {
         entries.find(|entry| entry.header.is_segment())
     }
 
-    /// Whether a segment would open a stream, continue one, or be the first evidence against one.
+    /// Whether a segment would open a stream, or continue one.
     pub fn has_use_for(&self, segment: &SignedHeader, is_live: bool) -> bool {
         match self.stream(segment.height()) {
-            Some(stream) => segment.continues(&stream.header) || is_new_evidence(stream, segment),
+            Some(stream) => segment.continues(&stream.header),
             None => {
                 is_live
                     && self.lacks(segment.height())
@@ -80,7 +79,6 @@ impl Table {
     }
 
     /// Lets the stream at a signed header's height go on under that header, if it continues the stream.
-    /// If the two are evidence, the host gets that.
     pub fn grow<B: Backend>(
         &mut self,
         now: Time,
@@ -93,38 +91,18 @@ impl Table {
         if !header.fields().fits(&self.roster) {
             return None;
         }
-        if is_new_evidence(stream, header) {
-            let [first, second] =
-                [&stream.header, header].map(|it| Bytes::copy_from_slice(it.as_bytes()));
-            let (producer, height) = (header.fields().producer, header.height());
-            self.changes.push_back(Change::Event(Event::Evidence {
-                producer,
-                height,
-                first,
-                second,
-            }));
-            self.entries.get_mut(&key)?.dispute = Dispute::Rival;
-            return None;
-        }
         let has_own_entry = !header.is_segment() && self.entries.contains_key(&key_of(header));
         if !header.continues(&stream.header) || has_own_entry {
             return None;
         }
         let distance = self.position.distance(id.height);
         multicast.transfers.find_mut(id)?.grow(now, header.clone(), distance, &multicast.around);
-        let Entry { header: last, state, mut segments, dispute, .. } = self.entries.remove(&key)?;
+        let Entry { header: last, state, mut segments, .. } = self.entries.remove(&key)?;
         segments.push(last);
-        let (segments, dispute) =
-            if header.is_segment() { (segments, dispute) } else { (Vec::new(), Dispute::None) };
+        let segments = if header.is_segment() { segments } else { Vec::new() };
         self.entries.insert(
             key_of(header),
-            Entry {
-                state,
-                segments,
-                dispute,
-                was_missed: false,
-                ..Entry::new(now, header.clone())
-            },
+            Entry { state, segments, was_missed: false, ..Entry::new(now, header.clone()) },
         );
         self.changes.push_back(Change::Grown(id));
         Some(id)
@@ -184,10 +162,6 @@ impl Table {
         let chunks = decoded.take(sources(segment)).cloned().collect();
         Some(Beginning { attempt: block.id().attempt, segment: segment.clone(), chunks })
     }
-}
-
-fn is_new_evidence(stream: &Entry, header: &SignedHeader) -> bool {
-    !stream.is_disputed() && Equivocation::claimed_by(&stream.header, header).is_ok()
 }
 
 /// Whether a stream that opened and last made progress at these times has broken off. Its producer gives up sooner.

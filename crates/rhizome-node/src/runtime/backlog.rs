@@ -11,8 +11,9 @@
 
 use std::collections::VecDeque;
 
+use rhizome_mesh::EVIDENCE_PER_PRODUCER;
+
 use crate::sans_io::Note;
-use crate::store::{EVIDENCE_PER_PRODUCER, Evidence};
 
 /// A whole window has several times fewer.
 const MAX_DISPUTES: usize = 1024;
@@ -43,16 +44,13 @@ impl Backlog {
                     None => self.prunings += 1,
                 }
             }
-            Note::Evidence(Evidence { producer, .. }) => {
-                let is_alike = |queued: &&Note| matches!(queued, Note::Evidence(queued) if queued.producer == *producer);
-                if self.notes.iter().filter(is_alike).count() >= EVIDENCE_PER_PRODUCER {
-                    return;
-                }
-            }
-            Note::Disputed { .. } => {
-                let disputes =
-                    self.notes.iter().filter(|queued| matches!(queued, Note::Disputed { .. }));
-                if disputes.count() >= MAX_DISPUTES {
+            Note::Conflict(conflict) => {
+                let culprits = self.notes.iter().filter_map(|queued| match queued {
+                    Note::Conflict(queued) => Some(queued.culprit()),
+                    _ => None,
+                });
+                let alike = culprits.clone().filter(|&culprit| culprit == conflict.culprit());
+                if culprits.count() >= MAX_DISPUTES && alike.count() >= EVIDENCE_PER_PRODUCER {
                     return;
                 }
             }
@@ -69,6 +67,8 @@ impl Backlog {
 
 #[cfg(test)]
 mod tests {
+    use rhizome_multicast::fixtures::conflict;
+
     use super::*;
 
     fn pruned(height: u64) -> Note {
@@ -97,15 +97,12 @@ mod tests {
 
     #[test]
     fn evidence_is_bounded_for_each_producer() {
-        let against = |producer, height| {
-            let (first, second) = ("one".into(), "two".into());
-            Note::Evidence(Evidence { producer: [producer; 32].into(), height, first, second })
-        };
+        let against = |producer, height| Note::Conflict(conflict(producer, height, 0));
         let mut backlog = Backlog::default();
-        (1..1000).for_each(|height| backlog.push(against(1, height)));
+        (1..1100).for_each(|height| backlog.push(against(1, height)));
         backlog.push(against(2, 1000));
         let notes = backlog.take();
-        assert_eq!(notes.len(), EVIDENCE_PER_PRODUCER + 1);
+        assert_eq!(notes.len(), MAX_DISPUTES + 1);
         assert_eq!(notes.back(), Some(&against(2, 1000)));
     }
 }

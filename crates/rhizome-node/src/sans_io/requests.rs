@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use rhizome_mesh::{
-    Block, BlockHash, BlockName, CutOff, Event, PublicKey, Rates, SignedHeader, Span,
+    Block, BlockName, Conflict, CutOff, Event, PublicKey, Rates, SignedHeader, Span,
 };
 use tracing::{debug, warn};
 
 use super::batches::{Batch, Batches};
-use crate::store::{Evidence, Segment};
+use crate::store::Segment;
 
 /// Work for the disk.
 #[expect(clippy::large_enum_variant, reason = "nearly all requests are writes")]
@@ -83,11 +83,10 @@ pub enum Write {
 /// Something to record, in the order in which the mesh reported it.
 #[derive(Debug, PartialEq)]
 pub enum Note {
-    Disputed { height: u64, hashes: [BlockHash; 2] },
+    Conflict(Conflict),
     Prune { height: u64, last_block: u64 },
     Confirmed(BlockName),
     CutOff(CutOff),
-    Evidence(Evidence),
 }
 
 /// Turns events into requests. It holds the chunks that wait for their batch to fill.
@@ -107,14 +106,12 @@ impl Requests {
         let priority = |live| if live { Live } else { CatchUp };
         let (priority, write) = match event {
             Event::Load { name } => return Some(Request::Load { name }),
-            Event::Message(_) => return None,
+            Event::Message(_) | Event::Disputed { .. } => return None,
             // This must follow the write of `Streams::handle_accepted`, and so has its priority.
             Event::Overtaken { by } => (Live, Write::Discard { height: by.height.0 }),
             Event::Rival(block) => (CatchUp, Write::Rival(block)),
             Event::Inherit { block, spent } => (CatchUp, Write::Inherit { block, spent: spent.0 }),
-            Event::Disputed { height, hashes } => {
-                (Live, Write::Note(Note::Disputed { height: height.0, hashes }))
-            }
+            Event::Conflict(conflict) => (Live, Write::Note(Note::Conflict(conflict))),
             Event::Signed { header, bytes } => (Live, Write::Sign { header, bytes }),
             Event::Segment(header) => {
                 let (len, signed) = (header.block_len(), Bytes::copy_from_slice(header.as_bytes()));
@@ -148,14 +145,13 @@ impl Requests {
                 );
                 (Live, Write::Note(Note::CutOff(cut_off)))
             }
-            Event::Evidence { producer, height, first, second } => {
+            Event::Evidence { producer, height, .. } => {
                 warn!(
                     producer = %producer,
                     height = height.0,
-                    "a producer signed two conflicting things; see the `evidence` directory"
+                    "a producer signed two conflicting things; see `GET /v1/evidence`"
                 );
-                let evidence = Evidence { producer, height: height.0, first, second };
-                (CatchUp, Write::Note(Note::Evidence(evidence)))
+                return None;
             }
             Event::Neighbours(keys) => {
                 debug!(count = keys.len(), "the neighbours have changed");

@@ -2,11 +2,10 @@
 
 use rhizome_mesh::CutOff;
 
-use super::fake_disk::Survivors;
 use super::{TestBlock, delivered, entries, open, story};
 use crate::disk::Disk;
 use crate::entry::CursorError;
-use crate::{EVIDENCE_PER_PRODUCER, Evidence, MAX_DRAFTS, ReadError};
+use crate::{MAX_DRAFTS, ReadError};
 
 #[test]
 fn a_far_future_height_takes_one_place_and_moves_nothing_else() {
@@ -108,24 +107,4 @@ fn blocks_that_are_never_finished_do_not_pile_up() {
     assert_eq!(disk.list("blocks").unwrap().len(), MAX_DRAFTS);
     open(&disk);
     assert_eq!(disk.list("blocks").unwrap(), []);
-}
-
-#[test]
-fn one_producer_cannot_use_up_the_room_for_evidence() {
-    let (disk, store) = delivered([]);
-    let keep = |producer, height, second: &'static str| {
-        let (first, second) = ("a".into(), second.into());
-        store
-            .keep_evidence(&Evidence { producer: [producer; 32].into(), height, first, second })
-            .unwrap();
-    };
-    (1..=1000).for_each(|height| keep(0x11, height, "b"));
-    keep(0x22, 1, "c");
-    keep(0x22, 1, "d");
-    disk.lose_power(Survivors::None);
-
-    let kept = |producer: &str| disk.read(&format!("evidence/{}-1", producer.repeat(32)), 99);
-    assert_eq!(kept("11").unwrap(), b"61\n62\n");
-    assert_eq!(kept("22").unwrap(), b"61\n63\n");
-    assert_eq!(disk.list("evidence").unwrap().len(), EVIDENCE_PER_PRODUCER + 1);
 }

@@ -62,6 +62,8 @@ const NAMES: u8 = 0x28;
 const BUNDLE: u8 = 0x29;
 const CANVASS: u8 = 0x2e;
 const TALLIES: u8 = 0x2f;
+const CONFLICT: u8 = 0x38;
+const CONFLICT_HEARD: u8 = 0x39;
 const DOUBT: u8 = 0x41;
 /// The kinds that later releases may send without asking. Any other needs a version or a feature.
 const OPTIONAL: RangeInclusive<u8> = 0x40..=0x7f;
@@ -140,6 +142,10 @@ pub enum Frame<'a> {
     HeaderRequest(Vec<Height>),
     /// The blocks that the sender goes by at up to [`MAX_ASKED`] heights.
     Fingerprints(Vec<(Height, Fingerprint)>),
+    /// Two [`SignedHeader`](crate::header::SignedHeader)s for one height that cannot both stand.
+    Conflict([&'a [u8]; 2]),
+    /// The sender needs the conflict of this name no more.
+    ConflictHeard(Height, Tag),
     /// Somebody wants one particular block.
     Query(Query),
     /// The sender can supply the block that a query named.
@@ -269,6 +275,11 @@ impl<'a> Frame<'a> {
                 let next = || Some((Height(rest.try_get_u64().ok()?), take(rest).ok()?));
                 Frame::Fingerprints(std::iter::from_fn(next).collect())
             }
+            CONFLICT => {
+                let len = usize::from(rest.try_get_u16()?);
+                Frame::Conflict([rest.split_off(..len).ok_or(Malformed)?, std::mem::take(rest)])
+            }
+            CONFLICT_HEARD => Frame::ConflictHeard(Height(rest.try_get_u64()?), take(rest)?),
             QUERY => Frame::Query(Query::parse(rest)?),
             OFFER => Frame::Offer { hops: rest.try_get_u8()?, header: std::mem::take(rest) },
             DOUBT => Frame::Doubt { name: take_name(rest)?, expected_ms: rest.try_get_u64()? },
@@ -425,6 +436,17 @@ impl<'a> Frame<'a> {
                     out.put_u64(height.0);
                     out.put_slice(fingerprint);
                 }
+            }
+            Frame::Conflict([first, second]) => {
+                out.put_u8(CONFLICT);
+                out.put_u16(first.len() as u16);
+                out.put_slice(first);
+                out.put_slice(second);
+            }
+            Frame::ConflictHeard(height, tag) => {
+                out.put_u8(CONFLICT_HEARD);
+                out.put_u64(height.0);
+                out.put_slice(tag);
             }
             Frame::Query(query) => {
                 out.put_u8(QUERY);

@@ -148,3 +148,15 @@ fn a_node_takes_no_piece_of_a_stream_until_its_judge_agrees() {
     net.publish(PRODUCER, ONE, &bytes);
     net.expect_everywhere(ONE, &bytes, 500);
 }
+
+#[test]
+fn a_block_that_ends_too_soon_is_evidence_after_the_stream_has_broken_off() {
+    let (mut net, segment) = begun();
+    net.deaf = Some(OTHER);
+    net.run(6000);
+    assert!(net.meshes[FAR].beginning(ONE).is_none());
+    let short = Header { hash: BlockHash::of(b"other"), ..with(&segment, GROUP, [9; 8], false) };
+    net.inject(FAR, &sign(short));
+    net.run(10);
+    assert_eq!(net.hosts[FAR].evidence.len(), 1);
+}

@@ -72,7 +72,7 @@ pub struct Net {
     pub roster: Arc<Roster>,
     pub meshes: Vec<Mesh<Ristretto>>,
     pub hosts: Vec<Host>,
-    /// This node gets no header frames.
+    /// This node gets no frames that hold headers.
     pub deaf: Option<usize>,
     /// The bytes of the datagrams that have reached each node.
     pub received: [usize; NODES],
@@ -216,11 +216,14 @@ impl Net {
             return;
         };
         for frame in frames_in(&payload) {
-            if let Ok(Frame::Header { header, .. }) = Frame::parse(frame) {
+            let parsed = Frame::parse(frame);
+            if let Ok(Frame::Header { header, .. }) = parsed {
                 self.assert_synced(from, &SignedHeader::parse_any(header).unwrap());
-                if self.deaf == Some(to) {
-                    continue;
-                }
+            }
+            if self.deaf == Some(to)
+                && matches!(parsed, Ok(Frame::Header { .. } | Frame::Conflict(_)))
+            {
+                continue;
             }
             self.meshes[to].handle_payload(now, peer, number, frame);
         }

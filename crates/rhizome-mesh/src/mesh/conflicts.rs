@@ -1,0 +1,62 @@
+//! The way of a [`Conflict`] between the links, the table and the module `disputes`.
+
+use rhizome_link::Time;
+use rhizome_multicast::backend::Backend;
+use rhizome_multicast::conflicts::Conflict;
+use rhizome_multicast::multicast::Multicast;
+use rhizome_multicast::score::Observation;
+use rhizome_multicast::slot::Sender;
+use rhizome_wire::header::SignedHeader;
+use rhizome_wire::wire::Frame;
+
+use super::Mesh;
+
+impl<B: Backend> Mesh<B> {
+    /// Compares a neighbour's header with the others of its height. The gate deals with a false signature.
+    pub(super) fn compare_header(&mut self, now: Time, from: Sender, header: &SignedHeader) {
+        if self.disputes.has_use_for(header, &self.table)
+            && self.disputes.allow_check(now, from.slot)
+            && header.is_signed::<B>()
+        {
+            self.disputes.handle_signed(now, header, &self.table, &mut self.multicast.out.events);
+        }
+    }
+
+    /// The table has found a rival of a listed header. Both go to all neighbours at once, since most nodes have only
+    /// neighbours that heard the same header first.
+    pub(super) fn handle_rival_header(&mut self, first: &SignedHeader, second: &SignedHeader) {
+        let Some(conflict) = Conflict::of(first, second) else { return };
+        let Multicast { around, out, .. } = &mut self.multicast;
+        self.disputes.record(conflict, &mut out.events);
+        for header in [first, second].map(SignedHeader::as_bytes) {
+            for (_, neighbour) in around.neighbours.iter() {
+                out.uplink.queue_control(neighbour.id, &Frame::Header { age: None, header });
+            }
+        }
+    }
+
+    pub(super) fn handle_conflict(&mut self, now: Time, from: Sender, [first, second]: [&[u8]; 2]) {
+        if !self.disputes.allow_check(now, from.slot) {
+            return;
+        }
+        let Some(conflict) = Conflict::parse(first, second) else {
+            return self.observe(now, from.id, Observation::Malformed);
+        };
+        let Mesh { disputes, gate, table, multicast, .. } = self;
+        if !disputes.handle_conflict::<B>(now, &conflict, table, &mut multicast.out.events) {
+            return self.cut_off_forger(now, from.id);
+        }
+        let (height, tag) = conflict.name();
+        disputes.handle_heard(from.slot, (height, tag));
+        multicast.out.uplink.queue_control(from.id, &Frame::ConflictHeard(height, tag));
+        // Neither header may become its height's first, since the sender may not have that block.
+        for header in conflict.headers() {
+            if conflict.disputed().is_some()
+                && multicast.around.neighbours.is_source(from.slot)
+                && table.listed(height).is_some_and(|entry| entry.header.hash() != header.hash())
+            {
+                gate.handle_header(now, from, (header.clone(), None), table, multicast);
+            }
+        }
+    }
+}
