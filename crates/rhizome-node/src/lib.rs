@@ -88,6 +88,8 @@ pub use roster_file::RosterSource;
 pub use signer::{KeySigner, RecordError, SignerRecord, SocketSigner};
 #[cfg(all(fuzzing, not(test)))]
 pub use store::tests::fuzz::check as fuzz_store;
+#[cfg(all(fuzzing, not(test)))]
+pub use store::tests::fuzz_segments::check as fuzz_segments;
 pub use store::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 pub use store::{Directory, Disk, OpenError, Opening, Writable, Written};
 pub use streaming::{Begun, BlockStream, StreamError};

@@ -16,6 +16,7 @@ mod file_errors;
 #[cfg(test)]
 mod full_disk;
 pub mod fuzz;
+pub mod fuzz_segments;
 #[cfg(test)]
 mod given_roster;
 #[cfg(test)]

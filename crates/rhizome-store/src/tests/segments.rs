@@ -1,12 +1,9 @@
 //! The file `segments`.
 
 use super::fake_disk::{Failure, FakeDisk, Survivors};
+use super::fuzz_segments::segment;
 use super::{TestBlock, delivered, open, try_open};
 use crate::{Disk, Segment};
-
-fn segment(height: u64, len: usize) -> Segment {
-    Segment { height, len, signed: vec![len as u8; 392].into() }
-}
 
 fn found(disk: &FakeDisk) -> Vec<Segment> {
     try_open(disk).unwrap().1.segments
