@@ -29,7 +29,7 @@ These are the open and partly fixed bugs, worst first.
 | After a producer has lost its disk, [a height that had no 201 can get a second block](p01-unconfirmed-height-signed-again.md). At most one is confirmed, and nodes say `disputed`. | Put the same bytes until you have a 201 or a 409. |
 | A producer that has no record of a 201 [answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) after a refounding, a dispute or a lie in a handover. | Fetch the block by hash before you believe a 409. |
 | Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
-| [A client that finds no token believes whoever has the node's port](tk3b-client-without-a-token-believes-a-stranger.md), even its 201. | Give clients the token's file. |
+| [A client that is given only an address believes whoever listens there](tk3b-client-without-a-token-believes-a-stranger.md), even its 201. | Give clients `--config` or the token's file. |
 | An empty node [reports no gap below a wrong `first_height`](b29-first-height-hides-confirmed-blocks.md) once the witnesses have pruned those blocks. | Never set it above the chain's first block. |
 | A handover while a witness is down can give [a block beyond the horizon a 409](handover-shuts-an-early-block.md). | Give the position before you publish. |
 | Heights that a sole producer [skips across its restart or a cut](b17-skip-across-a-restart-is-a-gap.md) are a `gap`. | Ask your consensus whether they had blocks. |

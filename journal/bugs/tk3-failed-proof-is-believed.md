@@ -6,7 +6,7 @@
 
 **Cause.** After a bad proof the clients only withheld the token, and counted on a 401.
 
-**Fix.** A client that has a token makes no request unless that is proved. An empty proof and a refused challenge count as wrong ones. A listener could also name a token file of its own and prove that, so such a file replaces the data directory's token only if both have one owner, and never replaces a given token. `client.py` reads a token's file for each request, so that a follower outlasts its node's new token. A client with no token is [still misled](tk3b-client-without-a-token-believes-a-stranger.md).
+**Fix.** A client that has a token makes no request unless that is proved. An empty proof and a refused challenge count as wrong ones. A listener could also name a token file of its own and prove that, so such a file counts as no proof. `client.py` reads a token's file for each request, so that a follower outlasts its node's new token. A client with no token [asks for a proof of the key](tk3b-client-without-a-token-believes-a-stranger.md).
 
 **Test.** `a_listener_whose_proof_is_wrong_empty_or_refused_gets_no_request` and `a_listener_cannot_put_its_own_token_in_the_place_of_the_clients` in `crates/rhizome/tests/processes/impostors.rs`.
 

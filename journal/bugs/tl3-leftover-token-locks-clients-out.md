@@ -6,8 +6,8 @@
 
 **Cause.** The clients read `api_open` only from the settings, and so wanted a proof of the old token.
 
-**Fix.** Both read the variable too. It beats the settings, as it does for the node.
+**Fix.** At first both read the variable too. A client with that variable then asked for no proof at all. Now neither reads `api_open`: the node [proves its key](tk3b-client-without-a-token-believes-a-stranger.md), and a token that it does not prove is left out.
 
-**Test.** `a_leftover_token_keeps_no_client_from_a_node_that_the_variable_has_opened` in `crates/rhizome/tests/processes/token.rs`.
+**Test.** `a_leftover_token_keeps_no_client_from_a_node_that_the_variable_has_opened` and `settings_reach_a_node_that_a_flag_has_opened` in `crates/rhizome/tests/processes/token.rs`.
 
-**Cost.** A client with that variable takes no token from the data directory, and so asks for no proof of it.
+**Cost.** None.

@@ -1,4 +1,4 @@
-//! How a node tells a client who it is, and proves that it has the token before the client sends that.
+//! How a node tells a client who it is, and proves that it has its key and the token before the client asks anything.
 //!
 //! Any local program can listen on a port. A proof covers the client's random challenge, so a copy is of no use later.
 //! It also covers both ends of the connection as the node sees them, so a client can tell whether it was relayed.
@@ -10,7 +10,7 @@ use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 
-use crate::PublicKey;
+use crate::{Identity, PublicKey};
 
 /// The query of `GET /v1/identity`.
 #[derive(Clone, Debug, Deserialize)]
@@ -46,6 +46,9 @@ pub struct Introduction {
     /// Empty if the node has no token.
     #[serde(with = "hex")]
     proof: Vec<u8>,
+    /// The same under the node's [`Identity::api_secret`], for a client that has no token.
+    #[serde(default, with = "hex")]
+    key_proof: Vec<u8>,
 }
 
 impl Challenge {
@@ -88,11 +91,24 @@ impl Ends {
 impl Introduction {
     /// The answer of a node that has this token, or none.
     pub fn new(challenge: &Challenge, key: PublicKey, ends: Ends, token: Option<&str>) -> Self {
-        let mut new = Self { key, ends, token_file: None, proof: Vec::new() };
+        let mut new =
+            Self { key, ends, token_file: None, proof: Vec::new(), key_proof: Vec::new() };
         if let Some(token) = token {
             new.proof = new.mac(challenge, token).finalize().into_bytes().to_vec();
         }
         new
+    }
+
+    /// Adds the proof that the node has this identity.
+    pub fn signed(self, challenge: &Challenge, identity: &Identity) -> Self {
+        let key_proof =
+            self.mac(challenge, &identity.api_secret()).finalize().into_bytes().to_vec();
+        Self { key_proof, ..self }
+    }
+
+    /// As [`proves`](Self::proves), for the node with this identity, whatever its token.
+    pub fn is_signed_by(&self, challenge: &Challenge, identity: &Identity) -> bool {
+        self.mac(challenge, &identity.api_secret()).verify_slice(&self.key_proof).is_ok()
     }
 
     /// Whether a node with this token has given this answer to the challenge. The client must still compare

@@ -3,7 +3,7 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -65,22 +65,16 @@ impl TokenFile {
 
     /// The token. A file with anything else is an error.
     pub fn read(&self) -> io::Result<String> {
-        self.read_with_owner().map(|(token, _)| token)
-    }
-
-    /// The token, and the user whose file it is.
-    pub fn read_with_owner(&self) -> io::Result<(String, u32)> {
         let no_token = || io::Error::new(io::ErrorKind::InvalidData, "the file holds no token");
         // Opening a pipe would wait for a writer.
         if !fs::metadata(&self.0)?.is_file() {
             return Err(no_token());
         }
         let (file, mut text) = (File::open(&self.0)?, String::new());
-        let owner = file.metadata()?.uid();
         file.take(2 * HEX_DIGITS as u64).read_to_string(&mut text)?;
         let token = text.trim();
         if token.len() == HEX_DIGITS && token.bytes().all(|byte| byte.is_ascii_hexdigit()) {
-            Ok((token.to_owned(), owner))
+            Ok(token.to_owned())
         } else {
             Err(no_token())
         }

@@ -107,6 +107,14 @@ impl Identity {
         blake3::derive_key("rhizome v1 twin key", &*self.secret).into()
     }
 
+    /// The secret by which a client that can read the key file knows the node. It is a plain hash, since that is all
+    /// the BLAKE3 that a small client has.
+    pub fn api_secret(&self) -> Zeroizing<String> {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(b"rhizome v1 api secret").update(&*self.secret);
+        hex::encode(hasher.finalize().as_bytes()).into()
+    }
+
     /// The seed of the logarithms behind a producer's generators.
     pub fn trapdoor_seed(&self) -> Zeroizing<[u8; 32]> {
         blake3::derive_key("rhizome v1 trapdoor seed", &*self.secret).into()

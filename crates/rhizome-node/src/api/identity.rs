@@ -18,9 +18,10 @@ pub async fn get(
     challenge: Result<Query<Challenge>, QueryRejection>,
 ) -> Result<Json<Introduction>, Refusal> {
     let Query(challenge) = challenge.map_err(bad_query)?;
-    let ask = async || context.node.status().await.map(|status| status.key);
-    let (key, guard) = (*context.key.get_or_try_init(ask).await?, &context.guard);
-    let mut introduction = Introduction::new(&challenge, key, connection.ends, guard.token());
+    let (identity, guard) = (&context.node.0.identity, &context.guard);
+    let mut introduction =
+        Introduction::new(&challenge, identity.key(), connection.ends, guard.token())
+            .signed(&challenge, identity);
     // JSON has no room for a path that is not UTF-8.
     introduction.token_file = guard.token_file().and_then(|file| Some(file.to_str()?.into()));
     Ok(Json(introduction))

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::sync::{Arc, Mutex};
 use std::{fs, thread};
 
-use rhizome_node::{BlockHash, Challenge, Ends, Introduction};
+use rhizome_node::{BlockHash, Challenge, Ends, Introduction, Settings};
 use serde_json::json;
 
 use crate::bad_input::assert_refused;
@@ -247,14 +247,40 @@ fn a_listener_cannot_put_its_own_token_in_the_place_of_the_clients() {
     }
 }
 
+#[test]
+fn settings_whose_token_is_lost_still_tell_their_node_from_a_stranger() {
+    let refused = "404 Not Found\r\nconnection: close";
+    for (status, token) in [("200 OK", None), ("200 OK", Some(STRANGERS)), (refused, None)] {
+        let mut network = producer(false);
+        fs::write(network.dir.path().join("api-token"), STRANGERS).unwrap();
+        let heard = confirm_in_its_place(&mut network, status, token);
+        fs::remove_file(network.nodes[0].path("api-token")).unwrap();
+        assert_is_not_believed(&network, &heard, &[Told::Settings]);
+    }
+}
+
+#[test]
+fn neither_an_open_api_nor_an_unreadable_key_makes_settings_believe_a_stranger() {
+    let mut network = producer(false);
+    let heard = confirm_in_its_place(&mut network, "200 OK", None);
+    let node = &network.nodes[0];
+    for lost in [node.path("api-token"), Settings::read(&node.files.config).unwrap().key] {
+        fs::remove_file(lost).unwrap();
+        for mut command in publishers(&network, &node.files.api.to_string(), Told::Settings) {
+            let output = command.env("RHIZOME_API_OPEN", "true").output().unwrap();
+            assert!(String::from_utf8_lossy(&output.stderr).contains("unauthorized"), "{output:?}");
+        }
+    }
+    assert!(!heard.has("PUT"));
+}
+
 /// See journal/bugs/tk3b-client-without-a-token-believes-a-stranger.md.
 #[test]
 #[should_panic(expected = "a stranger has confirmed the block")]
-fn settings_whose_token_is_lost_still_tell_their_node_from_a_stranger() {
+fn an_address_alone_tells_a_node_from_a_stranger() {
     let mut network = producer(false);
     let heard = confirm_in_its_place(&mut network, "200 OK", None);
-    fs::remove_file(network.nodes[0].path("api-token")).unwrap();
-    assert_is_not_believed(&network, &heard, &[]);
+    assert_is_not_believed(&network, &heard, &[Told::Nothing]);
 }
 
 #[test]

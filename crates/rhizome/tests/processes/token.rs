@@ -220,6 +220,21 @@ fn a_leftover_token_keeps_no_client_from_a_node_that_the_variable_has_opened() {
 }
 
 #[test]
+fn settings_reach_a_node_that_a_flag_has_opened() {
+    let mut network = Network::ready(1);
+    let node = &mut network.nodes[0];
+    node.end(Signal::TERM);
+    node.start_as(node.command().arg("--api-open"));
+    node.await_ready();
+    let config = node.files.config.to_str().unwrap();
+    assert!(text(&mut rhizome(["publish", "--config", config, config])).contains("hash"));
+    if !lacks_python() {
+        let mut python = client_at(&node.files.api.to_string());
+        assert!(text(python.args(["--config", config, "publish", "2", config])).contains("hash"));
+    }
+}
+
+#[test]
 fn the_python_archive_waits_while_its_token_is_being_changed() {
     let network = Network::ready(1);
     let node = &network.nodes[0];
