@@ -94,7 +94,6 @@ These are the open and partly fixed bugs, worst first.
 | [Copies of session keys](admitted-session-keys-not-wiped.md) may stay in freed memory. | Turn core dumps and swap off. |
 | A hostile producer's block that most neighbours hold [can make a node unready for a tenth of a second](e02-hostile-blocks-keep-a-node-unready.md). | Let a health check fail twice before it acts. |
 | [A crafted roster](b60-crafted-roster-fills-memory.md) takes a node to about 800 MiB. | Give the token only to those whom you trust. |
-| A hidden producer with an accomplice [can aim its sentry's requests at a third party](gd1-votes-go-to-a-third-party.md). | Be a sentry only for producers that you trust. |
 
 ### Time and traffic
 

@@ -15,9 +15,10 @@ The token masks the ticket in a hello's label, which 0.4.0 repeats unread. So th
 We left the stamps as they are: whoever guesses them now draws parts only to itself.
 
 **Elsewhere,** by reading. Links validate their paths. A reply to a direct request is no longer than the request. Polls and a producer's messages go to listed addresses at the asker's own pace.
-A sentry still forwards a hidden producer's requests, up to its ration of 4,096 a second, to each of an accomplice's four listed addresses. That takes two keys, one of them a producer's.
+A sentry also forwarded a hidden producer's requests, up to 4,096 a second, to each of an accomplice's four listed addresses. Those now go by `Whereabouts` too: all to a proven address, and four a second to the others.
+A reply could not serve as that proof, since the producer knows the ticket that it repeats.
 
-**Test.** `crates/rhizome-multicast/src/messages/votes/tests/third_parties.rs`. Without the fix a forged source gets 6.6 MB for 12.7 KB.
+**Test.** `crates/rhizome-multicast/src/messages/votes/tests/third_parties.rs`. Without the fix a forged source gets 6.6 MB for 12.7 KB, and a listed address all of 10,000 forwarded requests.
 
-**Cost.** A hello and a welcome, or a few on a long path, every 10 s for each pair that exchanges votes and has no link. A relay drops what it is given for a member until it has proven that member's address, which takes a round trip once.
+**Cost.** A hello and a welcome, or a few on a long path, every 10 s for each pair that exchanges votes or forwarded requests and has no link. A relay drops what it is given for a member until it has proven that member's address, which takes a round trip once.
 A member that is not at its listed address, and has sent less than a hello's worth beyond its answers, is reached through its neighbours.

@@ -237,9 +237,7 @@ impl<B: Backend> Mesh<B> {
             | Frame::NamesRequest(_)
             | Frame::Names(_) => self.handle_members_frame(now, (peer, ReplyPath::Link), frame),
             Frame::Forward(datagram) => {
-                let Multicast { messages, overlay, config, around, .. } = &mut self.multicast;
-                let locate = |member| overlay.addresses(member);
-                let reply = messages.handle_forward(now, (peer, datagram), locate, config, around);
+                let reply = self.multicast.with_votes(|votes, node| votes.handle_forward(now, (peer, datagram), node));
                 if let Some(reply) = reply {
                     self.handle_direct(now, reply);
                 }

@@ -4,7 +4,7 @@
 //!
 //! Invariants:
 //! - A vote is delivered at most once, and no clock of the day or disk has a part in that.
-//! - Until a vote is sent or a packet arrives, this keeps nothing, sets no timer and sends nothing.
+//! - Until a vote is sent, a request is forwarded or a packet arrives, this keeps nothing, sets no timer and sends nothing.
 
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
@@ -162,6 +162,26 @@ impl Votes {
         }
     }
 
+    /// Passes a neighbour's datagram to [`Messages::handle_forward`](super::Messages::handle_forward). A member chooses its
+    /// listed addresses, so a forwarded request needs the same proof of one as the votes' own packets do.
+    pub fn handle_forward(
+        &mut self,
+        now: Time,
+        forward: (PeerId, &[u8]),
+        node: &mut Surroundings<'_>,
+    ) -> Option<Direct> {
+        let mut unlinked = None;
+        let locate = |to| {
+            unlinked = Some(to);
+            self.ways.whereabouts(to).take_forward(now, (node.locate)(to))
+        };
+        let reply = node.messages.handle_forward(now, forward, locate, node.config, node.around);
+        if let Some(to) = unlinked {
+            self.ways.challenge(now, to, node);
+        }
+        reply
+    }
+
     pub fn poll_vote(&mut self) -> Option<Vote> {
         self.arrived.pop_front()
     }
@@ -262,8 +282,13 @@ impl Votes {
         way: Way,
         node: &mut Surroundings<'_>,
     ) -> Result<(), Dropped> {
-        check_committee(node).or(Err(Dropped::Stranger))?;
         let (from, packet) = (direct.from, Packet::parse(&direct.frame).ok_or(Dropped::Malformed)?);
+        // A sentry needs proofs in a roster of any size.
+        let is_challenge =
+            matches!(packet, Packet::Hello(label) | Packet::Welcome(label, _) if label.is_of_challenge());
+        if !is_challenge {
+            check_committee(node).or(Err(Dropped::Stranger))?;
+        }
         if let (Way::Straight, ReplyPath::Direct { route, .. }) = (way, direct.path) {
             self.ways.record_source(now, from, route, direct.frame.len());
             node.messages.record_reply(from);
@@ -275,7 +300,8 @@ impl Votes {
                 self.handle_relay(now, direct, (other, datagram), node)
             }
             Packet::Hello(label) => {
-                self.welcome(now, (direct, way), (label, node.named_neighbours()), node)
+                let neighbours = if is_challenge { Vec::new() } else { node.named_neighbours() };
+                self.welcome(now, (direct, way), (label, neighbours), node)
             }
             Packet::Part(label, _) if !self.voter(from).inbound.admit(now, label.session) => {
                 self.welcome(now, (direct, way), (label, Vec::new()), node)

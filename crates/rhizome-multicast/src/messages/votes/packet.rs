@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
+use rhizome_link::Time;
 
 use super::shards::Shape;
 use crate::messages::VOTE_PACKET;
@@ -43,6 +44,15 @@ pub struct Label {
 }
 
 impl Label {
+    /// That of a hello which serves only to prove an address. It has no session.
+    pub fn of_challenge(now: Time) -> Label {
+        Label { stamp: now.as_nanos(), ..Label::default() }
+    }
+
+    pub fn is_of_challenge(&self) -> bool {
+        self.session.run == 0
+    }
+
     /// Puts a [token](super::whereabouts::Tokens) on the ticket, or takes it off. A hello's receiver reads only the run.
     pub fn masked(mut self, token: u64) -> Label {
         self.session.ticket ^= token;

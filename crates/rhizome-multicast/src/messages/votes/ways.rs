@@ -269,7 +269,7 @@ impl Ways {
         self.outbox.pop_front()
     }
 
-    fn whereabouts(&mut self, of: PeerId) -> &mut Whereabouts {
+    pub fn whereabouts(&mut self, of: PeerId) -> &mut Whereabouts {
         &mut self.hops.entry(of).or_default().whereabouts
     }
 
@@ -296,14 +296,17 @@ impl Ways {
         {
             self.queue(now, (to, source), cargo, node);
         } else {
-            let needs_challenge = whereabouts.take_challenge(now, || (node.locate)(to));
-            if let Some(address) = whereabouts.proven() {
+            self.challenge(now, to, node);
+            if let Some(address) = self.whereabouts(to).proven() {
                 self.queue(now, (to, address), cargo, node);
             }
-            if needs_challenge {
-                let of_no_session = Label { stamp: now.as_nanos(), ..Label::default() };
-                self.send_straight(now, to, Cargo::Hello(of_no_session), node);
-            }
+        }
+    }
+
+    /// Asks a member to prove its address, if that is due.
+    pub fn challenge(&mut self, now: Time, to: PeerId, node: &mut Surroundings<'_>) {
+        if self.whereabouts(to).take_challenge(now, || (node.locate)(to)) {
+            self.send_straight(now, to, Cargo::Hello(Label::of_challenge(now)), node);
         }
     }
 

@@ -5,7 +5,7 @@
 //!
 //! Invariants:
 //! - Parts, and what this node relays, go only to a proven address.
-//! - Any other listed address gets a few hellos a second, and any other source no more bytes than it seemed to send.
+//! - Any other listed address gets a few hellos and forwarded requests a second, and any other source no more bytes than it seemed to send.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -63,6 +63,8 @@ pub struct Whereabouts {
     challenge_at: Time,
     /// For hellos to the listed addresses. It covers a whole search.
     hellos: Budget,
+    /// For the requests that a sentry forwards there. It covers the time that a proof takes.
+    forwards: Budget,
 }
 
 impl Default for Whereabouts {
@@ -73,6 +75,7 @@ impl Default for Whereabouts {
             heard_until: Time::ZERO,
             challenge_at: Time::ZERO,
             hellos: Budget::per_second(4, 48),
+            forwards: Budget::per_second(4, 48),
         }
     }
 }
@@ -135,6 +138,14 @@ impl Whereabouts {
             addresses.extend(self.take_credit(len));
         }
         addresses
+    }
+
+    /// The addresses that a hidden producer's request is forwarded to now. It is counted.
+    pub fn take_forward(&mut self, now: Time, listed: Addresses) -> Addresses {
+        let proven = self.proven();
+        let may_try = self.forwards.take(now);
+        let others = listed.iter().filter(|&address| may_try && Some(address) != proven);
+        proven.into_iter().chain(others).collect()
     }
 
     /// Whether a challenge is due, given that a packet needs the proven address. If so, it is counted.

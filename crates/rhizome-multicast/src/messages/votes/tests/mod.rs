@@ -2,9 +2,9 @@ mod load;
 mod net;
 mod third_parties;
 
-use rhizome_overlay::{Identity, Member, Roster, Schedule};
+use rhizome_overlay::{Roster, Schedule};
 
-use self::net::{Net, ONE_WAY_MS};
+use self::net::{Net, ONE_WAY_MS, newcomer};
 use super::packet::{Part, Receipts, Session, Tally};
 use super::*;
 use crate::fixtures::{at, identity};
@@ -292,10 +292,6 @@ fn what_cannot_be_sent_is_refused_and_a_member_that_leaves_is_neither_sent_to_no
 
     let replace_last_by = |net: &mut Net, node: usize, newcomers: u16| {
         let old = &mut net.nodes[node].config.roster;
-        let newcomer = |i: u16| {
-            let identity = Identity::from_secret(*blake3::hash(&i.to_le_bytes()).as_bytes());
-            Member::relay(&identity, SocketAddr::from(([127, 0, 0, 1], 8000 + i)))
-        };
         let kept = old.ids().take(2).map(|id| old.member(id).clone());
         let members = kept.chain((0..newcomers).map(newcomer)).collect();
         let next = Roster::new("test", 1500, 16 << 20, Schedule::Any, members).unwrap();

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rhizome_link::{DirectHead, PeerId};
-use rhizome_overlay::{Member, MemberAddress, Role, Roster, Schedule};
+use rhizome_overlay::{Identity, Member, MemberAddress, Role, Roster, Schedule};
 
 use super::super::{Surroundings, Vote, VoteError, Votes};
 use crate::config::Config;
@@ -52,6 +52,11 @@ pub struct Net {
 
 fn address(node: usize) -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], 7000 + node as u16))
+}
+
+pub fn newcomer(number: u16) -> Member {
+    let identity = Identity::from_secret(*blake3::hash(&number.to_le_bytes()).as_bytes());
+    Member::relay(&identity, SocketAddr::from(([127, 0, 0, 1], 8000 + number)))
 }
 
 impl Node {
@@ -101,6 +106,16 @@ impl Net {
             expendable: 0,
             flying: VecDeque::new(),
             rng: StdRng::seed_from_u64(1),
+        }
+    }
+
+    /// Every roster gets so many more members, which never run.
+    pub fn add_absent_members(&mut self, count: u16) {
+        let old = self.nodes[0].config.roster.clone();
+        let members = old.ids().map(|id| old.member(id).clone()).chain((0..count).map(newcomer));
+        let next = Roster::new("test", 1500, 16 << 20, Schedule::Any, members.collect()).unwrap();
+        for node in &mut self.nodes {
+            node.config.roster = old.succeeded_by(&next).unwrap().into();
         }
     }
 

@@ -1,6 +1,7 @@
 //! A member that tries to have another's votes sent to an address at which it does not receive.
 
 use super::*;
+use crate::fixtures::PRODUCER;
 
 const SENDER: usize = 0;
 const HOSTILE: usize = 1;
@@ -93,6 +94,39 @@ fn a_sentry_relays_nothing_to_an_address_at_which_the_addressee_does_not_receive
     }
     assert_eq!(at_third_party(&net).max(), Some(HELLO_LEN));
     assert!(at_third_party(&net).count() < 100);
+}
+
+/// How many of a hidden producer's 10,000 requests in ten seconds its sentry forwards to each node's address.
+fn forwarded(members: u16, listed_at: usize) -> BTreeMap<usize, usize> {
+    let (producer, sentry, witness) = (PRODUCER.0 as usize, 3, PeerId(4));
+    let (mut net, mut counts) = (Net::new(5, &[PRODUCER.0], 0.0), BTreeMap::new());
+    net.add_absent_members(members - 5);
+    net.one_way_ms = 10;
+    net.link(producer, sentry);
+    net.nodes[sentry].misled.insert(witness, listed_at);
+    for _ in 0..10_000 {
+        let (now, asker) = (at(net.ms), &mut net.nodes[producer]);
+        let request = asker.messages.seal(witness, &[0; 900], &asker.config).unwrap();
+        net.nodes[sentry].with(|votes, node| votes.handle_forward(now, (PRODUCER, &request), node));
+        while let Some(route) = net.nodes[sentry].messages.poll_transmit(&mut Vec::new()) {
+            *counts.entry(usize::from(route.remote.port() - 7000)).or_default() += 1;
+        }
+        net.run(1);
+    }
+    counts
+}
+
+#[test]
+fn a_sentry_forwards_only_a_few_requests_to_an_address_at_which_the_addressee_does_not_receive() {
+    let count = forwarded(5, THIRD_PARTY)[&THIRD_PARTY];
+    assert!(count < 100, "{count}");
+}
+
+#[test]
+fn a_sentry_forwards_every_request_to_a_true_address_in_a_roster_of_any_size() {
+    for members in [5, 600] {
+        assert_eq!(forwarded(members, 4), [(4, 10_000)].into());
+    }
 }
 
 #[test]
