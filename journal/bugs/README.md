@@ -80,7 +80,7 @@ These are the open and partly fixed bugs, worst first.
 | [A stream](j2-long-stream-is-dropped.md) or [a block](j3-large-block-stands-still.md) that needs over 4 s of the uplink stalls. | Use smaller blocks, or a faster uplink. |
 | [After 32 abandoned streams in a window](j6-streaming-stops-after-hang-ups.md), blocks go whole with no warning. | Finish those heights. |
 | With `mtu = 9000`, [a node on a lossy ordinary path](j7-narrow-path-among-jumbo-frames.md) falls ever further behind. | Choose an `mtu` that fits every path. |
-| Messages that got 202 can be lost [from a hidden member with no public pin](rc7-messages-between-hidden-members.md), or [if they are large, on a long path, among over 340 members](ld15-large-messages-are-lost-on-a-long-path.md). | Pin a public member, and repeat votes. |
+| Messages that got 202 can be lost [just after their addressee's restart](b104-vote-is-lost-just-after-a-restart.md), or [between members that are over six relays apart](rc7-messages-between-hidden-members.md). | Repeat votes, and keep each hidden member within three pins of a public one. |
 
 ### Attacks
 
@@ -105,7 +105,7 @@ None of these loses a block.
 | `lean` | [When delays wander](k05-wandering-delays-break-lean.md), slightly [in partial bursts](n06-partial-bursts-break-lean.md) and beside BBR, sometimes [among a majority of slow relays](n04-slow-relays-make-others-late.md), and [when blocks are rare](n10-rare-blocks-break-lean.md). |
 | `stable` | [Overloaded lines](p09-overloaded-lines-carry-too-little.md) may carry under half of what they could if the loss comes in bursts. Where all cores are overloaded, [a node may fall a block behind](starved-node-falls-behind.md). |
 | `polite` | [Policers and narrow shared lines](n08-policers-are-flooded.md) drop 15 % or more, [above all under a load with no pauses](n09-random-loss-is-believed-for-ever.md). Set `uplink_mbit` and `downlink_mbit`. Beside BBR a node's own queue drops two thirds. |
-| Others | [Repeats of messages can exceed their share](pb5-repeats-take-the-uplink.md) of the uplink. After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. On a fast chain a disk may have [a few more than 160 blocks](files-outlast-their-pruning.md). A kill [loses the last minute's traces](kill-loses-a-late-trace.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
+| Others | After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. On a fast chain a disk may have [a few more than 160 blocks](files-outlast-their-pruning.md). A kill [loses the last minute's traces](kill-loses-a-late-trace.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
 
 ## Where they were found
 

@@ -10,4 +10,4 @@
 
 **Test.** `votes_that_fill_the_share_arrive_*` in `crates/rhizome-multicast/src/messages/votes/tests/load.rs`. Without the fix a member got 102 of 193.
 
-**Cost.** PB5 is open again.
+**Cost.** PB5 was open again, until a second fix that delays no repair to a member which answers.

@@ -237,7 +237,9 @@ impl<B: Backend> Mesh<B> {
             | Frame::NamesRequest(_)
             | Frame::Names(_) => self.handle_members_frame(now, (peer, ReplyPath::Link), frame),
             Frame::Forward(datagram) => {
-                let reply = self.multicast.with_votes(|votes, node| votes.handle_forward(now, (peer, datagram), node));
+                let reply = self
+                    .multicast
+                    .with_votes(|votes, node| votes.handle_forward(now, (peer, datagram), node));
                 if let Some(reply) = reply {
                     self.handle_direct(now, reply);
                 }

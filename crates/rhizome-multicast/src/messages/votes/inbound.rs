@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rhizome_link::{Dropped, ReplayWindow, Time};
 
+use super::outbound::MAX_PENDING;
 use super::packet::{
     Label, MAX_RECEIPTS, Packet, Part, Receipts, Session, ShortKey, Tally, Welcome,
 };
@@ -115,11 +116,16 @@ impl Inbound {
         }
         open.unfinished.insert(number, vote);
         // An honest sender exceeds the window only once it has given up its oldest votes.
-        while open.unfinished.values().map(|vote| vote.shape.needed()).sum::<usize>() > self.window
-        {
+        open.unfinished.retain(|&older, _| older + MAX_PENDING as u64 > number);
+        while open.needed() > self.window {
             open.unfinished.pop_first();
         }
         Ok(None)
+    }
+
+    /// How many shards the unfinished votes need together.
+    pub fn needed(&self) -> usize {
+        self.open.as_ref().map_or(0, |open| open.needed())
     }
 
     pub fn receipts_at(&self) -> Time {
@@ -150,6 +156,10 @@ impl Inbound {
 }
 
 impl Open {
+    fn needed(&self) -> usize {
+        self.unfinished.values().map(|vote| vote.shape.needed()).sum()
+    }
+
     fn count(&mut self, serial: u32) -> Result<(), Dropped> {
         self.serials.insert(self.serials.unseen(serial).ok_or(Dropped::Replayed)?);
         self.tally.arrived = self.tally.arrived.wrapping_add(1);

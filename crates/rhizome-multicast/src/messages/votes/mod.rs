@@ -13,6 +13,7 @@ mod inbound;
 mod outbound;
 mod packet;
 mod ration;
+mod relays;
 mod shards;
 #[cfg(test)]
 mod tests;
@@ -35,6 +36,7 @@ use self::inbound::Inbound;
 use self::outbound::{Lane, Outbound};
 use self::packet::{Label, Packet, ShortKey};
 use self::ration::Ration;
+use self::relays::Relays;
 use self::shards::{Shape, Shards};
 pub use self::vote::{MAX_COMMITTEE, MAX_VOTE_LEN, Topic, Vote, VoteCounters, VoteError};
 pub use self::ways::Surroundings;
@@ -43,11 +45,11 @@ use crate::event::ReplyPath;
 use crate::messages::Direct;
 
 const LANES: [Lane; 2] = [Lane::Small, Lane::Coded];
-/// The IP bytes of a part beside its shard.
-const PART_OVERHEAD: usize = 157;
+/// The members' allowances for doubtful parts are together the uplink divided by this.
+const DOUBTFUL_DIVISOR: u64 = 16;
 /// The most votes that wait for the driver, which takes them in every turn.
 const MAX_ARRIVED: usize = 4096;
-/// How often a node that seeks a member asks all public members for their neighbours, after a first few times.
+/// How often a node that seeks a member asks all members for their neighbours, after a first few times.
 const CANVASS_EVERY: Duration = Duration::from_secs(3);
 /// The least time between those first few.
 const CANVASS_GAP: Duration = Duration::from_millis(200);
@@ -57,6 +59,8 @@ const STRAIGHTEN_EVERY: Duration = Duration::from_secs(1);
 /// What this node keeps for one member that it exchanges votes with.
 struct Voter {
     inbound: Inbound,
+    /// [`Inbound::needed`], as of its last part.
+    needed: usize,
     outbound: Outbound,
     /// The way by which the member has answered.
     way: Way,
@@ -86,13 +90,16 @@ pub struct Votes {
     agenda: [BTreeSet<(Time, PeerId)>; LANES.len()],
     /// For votes to all, and to each single member.
     rations: BTreeMap<Option<PeerId>, Ration>,
-    /// Each lane's share of the uplink. Only a vote's first round is charged to it.
+    /// Each lane's share of the uplink. A vote's first round is charged at once, and any further part as it leaves.
+    /// A share in debt refuses new votes, and delays none that it has taken on.
     shares: [Pacer; LANES.len()],
     /// For packets that call for a reply or a relay, and that anyone could have replayed.
     stale: Budget,
     canvasses: Budget,
     canvass_at: Time,
     arrived: VecDeque<Vote>,
+    /// The sum of the voters' `needed`.
+    needed: usize,
     pub counters: VoteCounters,
 }
 
@@ -111,6 +118,7 @@ impl Votes {
             canvasses: Budget::new(CANVASS_EVERY, 8),
             canvass_at: Time::ZERO,
             arrived: VecDeque::new(),
+            needed: 0,
             counters: VoteCounters::default(),
         }
     }
@@ -130,7 +138,8 @@ impl Votes {
 
         // Small votes get half of the uplink and coded ones a quarter, so blocks always have the rest.
         let (lane, divisor) = if shape.is_coded() { (Lane::Coded, 4) } else { (Lane::Small, 2) };
-        let bits_per_s = node.around.congestion.uplink_rate() / divisor;
+        let uplink = node.around.congestion.uplink_rate();
+        let bits_per_s = uplink / divisor;
         let share = &mut self.shares[lane as usize];
         share.set(now, bits_per_s, (2 * bits_per_s / 8) as usize);
         let ration = self.rations.entry(to).or_insert_with(Ration::for_sending);
@@ -142,14 +151,15 @@ impl Votes {
             return Ok(());
         }
         let parts = gauge::parts_for(shape.needed(), node.around.neighbours.mean_loss_out());
-        share.spend(now, addressees.len() * parts * (shape.shard_len() + PART_OVERHEAD));
+        share.spend(now, addressees.len() * parts * shape.part_cost());
 
         let shards = Arc::new(Shards::new(shape, topic, data));
         for peer in addressees {
             self.counters.sent += 1;
             let outbound = &mut self.voter(peer).outbound;
-            outbound.window = shards::window(node.config.roster.len());
-            outbound.push(now, Arc::clone(&shards));
+            outbound
+                .allow_doubtful(now, uplink / DOUBTFUL_DIVISOR / node.config.roster.len() as u64);
+            outbound.push(now, Arc::clone(&shards), parts);
             self.schedule(now, peer);
         }
         Ok(())
@@ -246,6 +256,7 @@ impl Votes {
                 self.ways.send(now, (peer, Way::Straight), hello, node);
             }
         } else if let Some(part) = voter.outbound.poll_part(now, lane, prior_loss) {
+            self.shares[lane as usize].spend(now, voter.outbound.take_unpaid());
             self.ways.send(now, (peer, way), Cargo::Other(&part), node);
             if way != Way::Straight && now >= voter.straighten_at {
                 voter.straighten_at = now + STRAIGHTEN_EVERY;
@@ -259,17 +270,17 @@ impl Votes {
         self.ways.send(now, (peer, Way::Straight), hello, node);
     }
 
-    /// Greets every public member and every neighbour, to learn whom each relays to.
+    /// Greets every member that some known way leads to, to learn whom each relays to.
     fn canvass(&mut self, now: Time, node: &mut Surroundings<'_>) {
         if now < self.canvass_at || !self.canvasses.take(now) {
             return;
         }
         self.canvass_at = now + CANVASS_GAP;
         for peer in node.others() {
-            if node.is_public(peer) && node.needs_relay(peer) {
+            if node.needs_relay(peer) {
                 let label = self.voter(peer).outbound.label(now);
                 self.ways.seek(now, peer, label, node);
-            } else if !node.needs_relay(peer) {
+            } else {
                 self.greet(now, peer, node);
             }
         }
@@ -284,8 +295,7 @@ impl Votes {
     ) -> Result<(), Dropped> {
         let (from, packet) = (direct.from, Packet::parse(&direct.frame).ok_or(Dropped::Malformed)?);
         // A sentry needs proofs in a roster of any size.
-        let is_challenge =
-            matches!(packet, Packet::Hello(label) | Packet::Welcome(label, _) if label.is_of_challenge());
+        let is_challenge = matches!(packet, Packet::Hello(label) | Packet::Welcome(label, _) if label.is_of_challenge());
         if !is_challenge {
             check_committee(node).or(Err(Dropped::Stranger))?;
         }
@@ -295,9 +305,9 @@ impl Votes {
         }
         let outcome = match packet {
             Packet::Relay { .. } if way != Way::Straight => Err(Dropped::Malformed),
-            Packet::Relay { other, datagram } => {
-                let other = other.map(|key| node.find(key)).transpose()?;
-                self.handle_relay(now, direct, (other, datagram), node)
+            Packet::Relay { relays, datagram } => {
+                let relays = self.ways.find(relays, node)?;
+                self.handle_relay(now, direct, (relays, datagram), node)
             }
             Packet::Hello(label) => {
                 let neighbours = if is_challenge { Vec::new() } else { node.named_neighbours() };
@@ -308,12 +318,15 @@ impl Votes {
             }
             Packet::Part(..) if self.arrived.len() >= MAX_ARRIVED => Err(Dropped::Overload),
             Packet::Part(label, part) => {
+                let needed_by_others = self.needed - self.voter(from).needed;
                 let voter = self.voter(from);
-                voter.inbound.window = shards::window(node.config.roster.len());
+                voter.inbound.window = shards::window(needed_by_others);
                 let taken = voter.inbound.handle_part(now, label.stamp, part);
                 if taken.is_ok() {
                     voter.way_back = way;
                 }
+                voter.needed = voter.inbound.needed();
+                self.needed = needed_by_others + voter.needed;
                 if let Ok(Some(vote)) = &taken {
                     self.deliver(node.config.roster.member(from).key, vote.clone());
                 }
@@ -329,7 +342,7 @@ impl Votes {
                     && self.handle_answer(now, (from, way), label)
                 {
                     self.voter(from).outbound.handle_welcome(now, &welcome);
-                    self.ways.record_neighbours(from, welcome.neighbours);
+                    self.ways.record_neighbours(from, &welcome.neighbours, node);
                 }
                 Ok(())
             }
@@ -348,20 +361,23 @@ impl Votes {
         &mut self,
         now: Time,
         outer: &Direct,
-        (other, datagram): (Option<PeerId>, &[u8]),
+        (relays, datagram): (Relays, &[u8]),
         node: &mut Surroundings<'_>,
     ) -> Result<(), Dropped> {
         let head =
             DirectHead::parse(datagram).filter(|head| !head.is_reply).ok_or(Dropped::Malformed)?;
         if node.find(head.to)? == node.around.me {
+            if relays.last() != Some(&outer.from) {
+                return Err(Dropped::Malformed);
+            }
             // Nothing is ever sent to the source of a relayed packet.
             let arrival = (SocketAddr::from(([0; 4], 0)).into(), head, datagram);
             let inner = node.messages.take(now, arrival, node.config, node.around)?;
-            self.handle_packet(now, &inner, Way::Through(outer.from, other), node)
+            self.handle_packet(now, &inner, Way::Through(relays.reversed()), node)
         } else if outer.may_be_replayed() && !self.stale.take(now) {
             Err(Dropped::Replayed)
         } else {
-            self.ways.relay(now, (outer.from, other), (head, datagram), node)
+            self.ways.relay(now, (outer.from, relays), (head, datagram), node)
         }
     }
 
@@ -427,6 +443,7 @@ impl Votes {
     fn voter(&mut self, peer: PeerId) -> &mut Voter {
         self.voters.entry(peer).or_insert_with(|| Voter {
             inbound: Inbound::new(self.started, self.rng.random()),
+            needed: 0,
             outbound: Outbound::new(self.rng.random()),
             way: Way::Straight,
             way_back: Way::Straight,

@@ -3,23 +3,26 @@
 //! A vote goes in *rounds* of as many parts as the loss calls for, until a receipt says that it has arrived. That is
 //! type II hybrid ARQ. While the member has given no ticket or does not answer, hellos look for it.
 //!
+//! A part is *doubtful* if it repeats a vote to a member that is silent, or to one that has had [ample](Pending::ample) parts
+//! of it. Such parts wait for the member's own small allowance, and no other part waits for a share of the uplink.
+//!
 //! Invariant: a vote that may have been taken under one ticket is never sent under another.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rhizome_link::Time;
+use rhizome_link::{Pacer, Time};
 
 use super::gauge::{Gauge, parts_for};
 use super::packet::{Label, Packet, Part, Receipts, Session, Welcome};
 use super::ration::{self, Ration};
-use super::shards::{LEAST_WINDOW, Shards};
+use super::shards::{LEAST_WINDOW, Shards, WINDOW};
 
 /// A vote is given up after this long.
 const LIFETIME: Duration = Duration::from_secs(10);
 /// The most votes that wait for one member. The oldest makes room.
-const MAX_PENDING: usize = 1024;
+pub const MAX_PENDING: usize = 1024;
 /// The time from the first copy of a round to the last, so that one burst of loss does not take all.
 const SPREAD: Duration = Duration::from_millis(60);
 /// The time between the parts of a coded vote, which makes about 90 Mbit/s.
@@ -35,6 +38,9 @@ const RESERVE: usize = 40;
 const SEEK_AFTER: Duration = Duration::from_millis(700);
 /// After this long it is sent nothing but hellos.
 const ABSENT_AFTER: Duration = Duration::from_secs(2);
+
+/// How many bytes of doubtful parts may go at once. The ordinary repair of a vote whose receipt is lost takes less.
+const DOUBTFUL_BURST: usize = 16 << 10;
 
 /// Votes of one shard go before coded ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +58,8 @@ struct Pending {
     /// When the next part is due.
     due: Time,
     sent: usize,
+    /// How many parts were charged to the lane's share when the vote was taken on.
+    prepaid: usize,
     /// When the first part since the last receipt for this vote left, or [`Time::MAX`].
     unanswered_since: Time,
     has_had_a_round: bool,
@@ -61,13 +69,22 @@ struct Pending {
     lacking: usize,
 }
 
+impl Pending {
+    /// Over a round at 51 % loss, which is 30 % on each side of a relay.
+    fn ample(&self) -> usize {
+        3 * self.shards.shape.needed() + 12
+    }
+}
+
 pub struct Outbound {
     session: Session,
     next_vote: u32,
     next_serial: u32,
     pending: VecDeque<Pending>,
-    /// See [`window`](super::shards::window).
-    pub window: usize,
+    /// The allowance for doubtful parts.
+    doubtful: Pacer,
+    /// The bytes that have left beyond what was prepaid, and are yet to be charged.
+    unpaid: usize,
     /// Keeps a backlog within what the member takes.
     pace: Ration,
     gauge: Gauge,
@@ -87,7 +104,8 @@ impl Outbound {
             next_vote: 0,
             next_serial: 0,
             pending: VecDeque::new(),
-            window: LEAST_WINDOW,
+            doubtful: Pacer::new(u64::MAX, DOUBTFUL_BURST),
+            unpaid: 0,
             pace: Ration::for_pacing(),
             gauge: Gauge::default(),
             last_stamp: 0,
@@ -97,16 +115,30 @@ impl Outbound {
         }
     }
 
-    pub fn push(&mut self, now: Time, shards: Arc<Shards>) {
+    pub fn push(&mut self, now: Time, shards: Arc<Shards>, prepaid: usize) {
         if self.pending.is_empty() {
             self.hurry();
         } else if self.pending.len() == MAX_PENDING {
             self.pending.pop_front();
         }
-        self.enqueue(now, shards, now + LIFETIME, 0);
+        self.enqueue(now, shards, now + LIFETIME, (0, prepaid));
     }
 
-    fn enqueue(&mut self, now: Time, shards: Arc<Shards>, expires: Time, sent: usize) {
+    pub fn allow_doubtful(&mut self, now: Time, bits_per_s: u64) {
+        self.doubtful.set(now, bits_per_s, DOUBTFUL_BURST);
+    }
+
+    pub fn take_unpaid(&mut self) -> usize {
+        std::mem::take(&mut self.unpaid)
+    }
+
+    fn enqueue(
+        &mut self,
+        now: Time,
+        shards: Arc<Shards>,
+        expires: Time,
+        (sent, prepaid): (usize, usize),
+    ) {
         self.pending.push_back(Pending {
             lacking: shards.shape.needed(),
             shards,
@@ -115,6 +147,7 @@ impl Outbound {
             first_sent: Time::MAX,
             due: now,
             sent,
+            prepaid,
             unanswered_since: Time::MAX,
             has_had_a_round: false,
             round: (0, Duration::ZERO),
@@ -190,8 +223,7 @@ impl Outbound {
             starting += if vote.has_had_a_round { 0 } else { shape.needed() };
             needed += shape.needed();
             cost += ration::cost(shape);
-            !is_coded
-                || (starting <= MAX_STARTING && needed <= self.window && cost <= MAX_IN_FLIGHT)
+            !is_coded || (starting <= MAX_STARTING && needed <= WINDOW && cost <= MAX_IN_FLIGHT)
         });
         // Later votes leave enough of the pace for the first in line, or cheap ones would starve a costly one.
         let first_in_line = self.pending.iter().find(|vote| vote.first_sent == Time::MAX);
@@ -201,9 +233,15 @@ impl Outbound {
                 let shapes = ahead.into_iter().chain([vote]).map(|vote| vote.shards.shape);
                 vote.due.max(self.pace.ready_at(shapes))
             }
+            _ if self.is_doubtful(now, vote) => vote.due.max(self.doubtful.ready_at(0)),
             _ => vote.due,
         };
         in_window.map(|(vote, place)| (due(vote), place)).min()
+    }
+
+    fn is_doubtful(&self, now: Time, vote: &Pending) -> bool {
+        let is_silent = || now >= self.unanswered_since + self.gauge.patience();
+        vote.sent >= vote.ample() || (vote.has_had_a_round && is_silent())
     }
 
     /// The lane's next part, as a packet's bytes, if one is due.
@@ -211,10 +249,16 @@ impl Outbound {
         let (_, place) = self.next_part(now, lane).filter(|&(due, _)| due <= now)?;
         let (label, serial) = (self.label(now), self.next_serial);
         self.next_serial = serial.wrapping_add(1);
+        let shape = self.pending[place].shards.shape;
+        if self.is_doubtful(now, &self.pending[place]) {
+            self.doubtful.spend(now, shape.part_cost());
+        }
         self.unanswered_since = self.unanswered_since.min(now);
 
         let vote = &mut self.pending[place];
-        let shape = vote.shards.shape;
+        if vote.sent >= vote.prepaid {
+            self.unpaid += shape.part_cost();
+        }
         if vote.round.0 == 0 {
             let parts = parts_for(vote.lacking, self.gauge.loss(prior_loss));
             let gap = if shape.is_coded() { CODED_GAP } else { SPREAD / (parts as u32 - 1).max(1) };
@@ -271,7 +315,7 @@ impl Outbound {
         let clear_since = now - welcome.clear_for / 8 * 7;
         for vote in std::mem::take(&mut self.pending) {
             if vote.first_sent > clear_since {
-                self.enqueue(now, vote.shards, vote.expires, vote.sent);
+                self.enqueue(now, vote.shards, vote.expires, (vote.sent, vote.prepaid));
             }
         }
     }
@@ -317,7 +361,7 @@ mod tests {
         let shards = Arc::new(Shards::new(Shape::of(&topic, b"a").unwrap(), &topic, b"a"));
         let mut is_sent = |number: u32| {
             let now = crate::fixtures::at(number.into());
-            outbound.push(now, shards.clone());
+            outbound.push(now, shards.clone(), 1);
             let is_sent = outbound.poll_part(now, Lane::Small, 0.0).is_some();
             let lacking = vec![(number, u8::from(number == 0))];
             let label = outbound.label(now);

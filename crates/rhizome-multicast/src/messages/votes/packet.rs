@@ -16,6 +16,8 @@ const RELAY: u8 = 4;
 
 /// The most neighbours that a welcome names.
 pub const MAX_NAMED: usize = 24;
+/// The most relays of a way. Their short keys fit beside the longest part.
+pub const MAX_RELAYS: usize = 6;
 /// The most votes that one packet of receipts speaks of.
 pub const MAX_RECEIPTS: usize = 128;
 /// Makes a hello as long as the longest welcome.
@@ -23,7 +25,7 @@ const HELLO_PADDING: [u8; 16 + 8 * MAX_NAMED] = [0; _];
 /// With its two first bytes and its label.
 pub const HELLO_LEN: usize = 2 + 24 + HELLO_PADDING.len();
 
-/// The start of a member's key.
+/// See [`short_key`](super::relays::short_key).
 pub type ShortKey = [u8; 8];
 
 /// Names the votes of one sending process at one receiving process.
@@ -105,8 +107,8 @@ pub enum Packet<'a> {
     Receipts(Label, Receipts),
     /// A sealed datagram on its way between two other members, or on its last hop.
     Relay {
-        /// Of two relays, the one that is at neither end of this hop.
-        other: Option<[u8; 32]>,
+        /// All of its way, from the sender on.
+        relays: &'a [ShortKey],
         datagram: &'a [u8],
     },
 }
@@ -115,8 +117,9 @@ impl<'a> Packet<'a> {
     pub fn parse(payload: &'a [u8]) -> Option<Packet<'a>> {
         let (&[VOTE_PACKET, kind], mut rest) = payload.split_first_chunk()? else { return None };
         if kind == RELAY {
-            let (&other, datagram) = rest.split_first_chunk()?;
-            return Some(Packet::Relay { other: (other != [0; 32]).then_some(other), datagram });
+            let count = usize::from(rest.try_get_u8().ok()?);
+            let (relays, datagram) = rest.split_at_checked(8 * count)?;
+            return Some(Packet::Relay { relays: relays.as_chunks().0, datagram });
         }
         let mut long = || rest.try_get_u64_le().ok();
         let label = Label { session: Session { run: long()?, ticket: long()? }, stamp: long()? };
@@ -184,9 +187,10 @@ impl<'a> Packet<'a> {
                     out.put_u8(count);
                 }
             }
-            Packet::Relay { other, datagram } => {
+            Packet::Relay { relays, datagram } => {
                 out.put_u8(RELAY);
-                out.put_slice(&other.unwrap_or_default());
+                out.put_u8(relays.len() as u8);
+                out.put_slice(relays.as_flattened());
                 out.put_slice(datagram);
             }
         }

@@ -13,13 +13,18 @@ const MAX_SHARD_LEN: usize = 960;
 const MAX_LEN: usize = 1 + Topic::MAX_LEN + MAX_VOTE_LEN;
 /// How many shards a coded vote has for each that it needs. A round at the highest loss repeats none.
 const EXPANSION: usize = 4;
-/// The [`window`] in the largest committee: two of the longest votes.
+/// The IP bytes of a part beside its shard.
+const PART_OVERHEAD: usize = 157;
+/// How many shards the coded votes that are under way between two members may need together: ten of the longest.
+pub const WINDOW: usize = 5 * LEAST_WINDOW;
+/// What a receiver keeps of that for each sender, whatever the others make it hold.
 pub const LEAST_WINDOW: usize = 2 * MAX_LEN.div_ceil(MAX_SHARD_LEN);
+/// About 120 MiB. A hostile third of the largest committee cannot fill it.
+const POOL: usize = WINDOW * MAX_COMMITTEE * 3 / 8;
 
-/// How many shards the coded votes that are under way between two of so many members may need together. A node's
-/// senders share the memory that those of the largest committee would have.
-pub fn window(members: usize) -> usize {
-    (LEAST_WINDOW * MAX_COMMITTEE / members).min(5 * LEAST_WINDOW)
+/// How many shards one sender's unfinished votes may need together, if those of all other senders need so many.
+pub fn window(needed_by_others: usize) -> usize {
+    POOL.saturating_sub(needed_by_others).clamp(LEAST_WINDOW, WINDOW)
 }
 
 /// How a vote of some length is cut up.
@@ -54,6 +59,11 @@ impl Shape {
 
     pub fn shard_len(self) -> usize {
         self.0.div_ceil(self.needed()).next_multiple_of(2)
+    }
+
+    /// The IP bytes of one part.
+    pub fn part_cost(self) -> usize {
+        self.shard_len() + PART_OVERHEAD
     }
 }
 

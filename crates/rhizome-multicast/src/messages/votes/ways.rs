@@ -5,15 +5,16 @@
 //!
 //! Invariants:
 //! - A hidden member sends only to the addresses of its links.
-//! - A relay cannot read the packet. It has a link with the packet's sender or its addressee, and with both if it is hidden.
+//! - A relay cannot read the packet. It has a link with the member before it or after it, and with both if it is hidden.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use rhizome_link::{Addresses, Budget, DirectHead, Dropped, PeerId, Route, Sending, Time};
 use rhizome_overlay::{PublicKey, Standing};
 
 use super::packet::{HELLO_LEN, Label, MAX_NAMED, Packet, ShortKey};
+use super::relays::{Relays, ShortKeys, short_key};
 use super::whereabouts::{Tokens, Whereabouts};
 use crate::config::Config;
 use crate::messages::Messages;
@@ -71,13 +72,13 @@ impl Surroundings<'_> {
     }
 
     fn short_key(&self, peer: PeerId) -> ShortKey {
-        std::array::from_fn(|i| self.config.roster.member(peer).key.0[i])
+        short_key(&self.config.roster, peer)
     }
 
     /// A relay's packet with a datagram in it.
-    fn wrap(&self, other: Option<PeerId>, datagram: &[u8]) -> Vec<u8> {
-        let other = other.map(|other| self.config.roster.member(other).key.0);
-        Packet::Relay { other, datagram }.to_vec()
+    fn wrap(&self, relays: Relays, datagram: &[u8]) -> Vec<u8> {
+        let relays = &Vec::from_iter(relays.iter().map(|&relay| self.short_key(relay)));
+        Packet::Relay { relays, datagram }.to_vec()
     }
 
     fn link(&self, peer: PeerId) -> Option<Route> {
@@ -89,8 +90,8 @@ impl Surroundings<'_> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Way {
     Straight,
-    /// Through one relay or two, the nearer one first.
-    Through(PeerId, Option<PeerId>),
+    /// Through one relay or more.
+    Through(Relays),
 }
 
 /// What a packet is, which decides where it may go.
@@ -107,7 +108,7 @@ pub enum Cargo<'a> {
 struct Hop {
     whereabouts: Whereabouts,
     /// Whom it says that it relays to.
-    neighbours: Vec<ShortKey>,
+    neighbours: Vec<PeerId>,
     /// How many ways to it have been tried.
     turn: usize,
     /// What this node relays for it, whatever the others send.
@@ -130,6 +131,7 @@ impl Default for Hop {
 
 pub struct Ways {
     tokens: Tokens,
+    short_keys: ShortKeys,
     hops: BTreeMap<PeerId, Hop>,
     /// For the members that have used up their own rations.
     relayed: Budget,
@@ -140,7 +142,13 @@ impl Ways {
     /// `secret` must be fresh.
     pub fn new(secret: [u8; 32]) -> Ways {
         let relayed = Budget::per_second(4096, 4096);
-        Ways { tokens: Tokens(secret), hops: BTreeMap::new(), relayed, outbox: VecDeque::new() }
+        Ways {
+            tokens: Tokens(secret),
+            short_keys: ShortKeys::default(),
+            hops: BTreeMap::new(),
+            relayed,
+            outbox: VecDeque::new(),
+        }
     }
 
     /// Records the source of a packet of `len` bytes that is no replay.
@@ -168,10 +176,21 @@ impl Ways {
         label
     }
 
-    pub fn record_neighbours(&mut self, of: PeerId, neighbours: Vec<ShortKey>) {
-        if !neighbours.is_empty() {
-            self.hops.entry(of).or_default().neighbours = neighbours;
+    pub fn record_neighbours(&mut self, of: PeerId, named: &[ShortKey], node: &Surroundings<'_>) {
+        if !named.is_empty() {
+            let found =
+                named.iter().filter_map(|key| self.short_keys.find(&node.config.roster, key));
+            self.hops.entry(of).or_default().neighbours = found.collect();
         }
+    }
+
+    /// The relays that a packet names.
+    pub fn find(&mut self, named: &[ShortKey], node: &Surroundings<'_>) -> Result<Relays, Dropped> {
+        named.iter().try_fold(Relays::NONE, |relays, key| {
+            let next =
+                self.short_keys.find(&node.config.roster, key).filter(|&id| node.is_member(id));
+            relays.followed_by(&[next.ok_or(Dropped::Stranger)?]).ok_or(Dropped::Malformed)
+        })
     }
 
     pub fn send(
@@ -181,7 +200,7 @@ impl Ways {
         cargo: Cargo<'_>,
         node: &mut Surroundings<'_>,
     ) {
-        let Way::Through(first, second) = way else {
+        let Way::Through(relays) = way else {
             return self.send_straight(now, to, cargo, node);
         };
         let packet = match cargo {
@@ -189,21 +208,18 @@ impl Ways {
             Cargo::Answer(packet) | Cargo::Other(packet) => packet,
         };
         let Some(datagram) = node.messages.seal(to, packet, node.config) else { return };
-        let wrapped = &node.wrap(second, &datagram);
+        let wrapped = &node.wrap(relays, &datagram);
         let cargo = match cargo {
             Cargo::Answer(_) => Cargo::Answer(wrapped),
             Cargo::Hello(_) | Cargo::Other(_) => Cargo::Other(wrapped),
         };
-        self.send_straight(now, first, cargo, node);
+        self.send_straight(now, relays[0], cargo, node);
     }
 
     /// Sends a hello to a member's listed addresses, and by the next few ways through relays.
     pub fn seek(&mut self, now: Time, to: PeerId, label: Label, node: &mut Surroundings<'_>) {
-        let (key, me, hello) = (node.short_key(to), node.around.me, Cargo::Hello(label));
-        let claims = self.hops.iter().filter(|(_, hop)| hop.neighbours.contains(&key));
-        let can_relay = |&id: &PeerId| node.is_public(id) || node.link(id).is_some();
-        let relays = Vec::from_iter(claims.map(|(&id, _)| id).filter(can_relay));
-        let sentries = Vec::from_iter(node.neighbours().filter(|&id| node.is_public(id)));
+        let (me, hello) = (node.around.me, Cargo::Hello(label));
+        let (exits, entries) = (self.exits(node), self.entries(to, node));
 
         self.send_straight(now, to, hello, node);
         // From now on the listed addresses are tried, until the member is heard again.
@@ -212,44 +228,78 @@ impl Ways {
             let turn = &mut self.hops.entry(to).or_default().turn;
             *turn = turn.wrapping_add(1);
             // Members start at different places, which spreads them over the relays.
-            let pick = |among: &[PeerId], turn: usize| {
+            let pick = |among: &[Relays], turn: usize| {
                 let place = turn.wrapping_add((me.0 + to.0) as usize).checked_rem(among.len());
                 place.map(|place| among[place])
             };
-            let way = match (pick(&sentries, *turn / relays.len().max(1)), pick(&relays, *turn)) {
-                (_, Some(relay)) if node.is_public(me) || node.link(relay).is_some() => {
-                    Way::Through(relay, None)
+            let relays = match (pick(&exits, *turn / entries.len().max(1)), pick(&entries, *turn)) {
+                (_, Some(entry)) if !node.needs_relay(entry[0]) => Some(entry),
+                (Some(exit), _) if attempt < exits.len().min(2) && node.is_public(to) => Some(exit),
+                // Two chains of hidden members may meet at one sentry.
+                (Some(exit), Some(entry)) if exit.last() == entry.first() => {
+                    exit.followed_by(&entry[1..])
                 }
-                _ if node.is_public(me) => continue,
-                (Some(sentry), _) if attempt < sentries.len().min(2) && node.is_public(to) => {
-                    Way::Through(sentry, None)
-                }
-                (Some(sentry), Some(relay)) => Way::Through(sentry, Some(relay)),
-                _ => continue,
+                (Some(exit), Some(entry)) => exit.followed_by(&entry),
+                _ => None,
             };
-            self.send(now, (to, way), hello, node);
+            if let Some(relays) = relays.filter(|relays| !relays.contains(&to)) {
+                self.send(now, (to, Way::Through(relays)), hello, node);
+            }
         }
+    }
+
+    /// The ways from a hidden node to the nearest public members, each of which ends its way.
+    fn exits(&self, node: &Surroundings<'_>) -> Vec<Relays> {
+        let sentries = node.neighbours().filter(|&id| node.is_public(id));
+        let sentries = Vec::from_iter(sentries.filter_map(|sentry| Relays::of([sentry])));
+        if node.is_public(node.around.me) {
+            return Vec::new();
+        } else if !sentries.is_empty() {
+            return sentries;
+        }
+        let neighbours_of = |id| match self.hops.get(&id) {
+            _ if id == node.around.me => node.neighbours().collect(),
+            Some(hop) => hop.neighbours.clone(),
+            None => Vec::new(),
+        };
+        let mut exits = chains_from(node.around.me, neighbours_of, node);
+        exits.retain(|exit| exit.last().is_some_and(|&last| node.is_public(last)));
+        exits
+    }
+
+    /// The ways that others claim to have to a member. Each begins at a public member or at a neighbour of this node.
+    fn entries(&self, to: PeerId, node: &Surroundings<'_>) -> Vec<Relays> {
+        let claimants_of = |id| {
+            let claims = self.hops.iter().filter(|(_, hop)| hop.neighbours.contains(&id));
+            claims.map(|(&claimant, _)| claimant).collect()
+        };
+        let entries = chains_from(to, claimants_of, node).into_iter().map(Relays::reversed);
+        entries.filter(|entry| node.is_public(entry[0]) || node.link(entry[0]).is_some()).collect()
     }
 
     /// Passes on a datagram between two others, which `from` has handed over.
     pub fn relay(
         &mut self,
         now: Time,
-        (from, other): (PeerId, Option<PeerId>),
+        (from, relays): (PeerId, Relays),
         (head, datagram): (DirectHead, &[u8]),
         node: &mut Surroundings<'_>,
     ) -> Result<(), Dropped> {
         let (sender, addressee) = (node.find(head.from)?, node.find(head.to)?);
-        let is_for_neighbour = from == sender && node.link(sender).is_some();
-        let (next, other) = match other {
-            None if is_for_neighbour && node.link(addressee).is_some() => (addressee, None),
-            _ if !node.is_public(node.around.me) => return Err(Dropped::Stranger),
-            _ if is_for_neighbour => (other.unwrap_or(addressee), None),
-            None if node.link(addressee).is_some() => (addressee, (from != sender).then_some(from)),
-            _ => return Err(Dropped::NoSession),
-        };
+        let place = relays.iter().position(|&id| id == node.around.me).ok_or(Dropped::Stranger)?;
+        let (before, next) = (&relays[..place], *relays.get(place + 1).unwrap_or(&addressee));
+        let links = [from, next].map(|end| node.link(end).is_some());
+        if from != *before.last().unwrap_or(&sender)
+            || relays.iter().filter(|&&id| node.is_public(id)).count() > 2
+        {
+            return Err(Dropped::Malformed);
+        } else if !node.is_public(node.around.me) && links != [true; 2] {
+            return Err(Dropped::Stranger);
+        } else if links == [false; 2] {
+            return Err(Dropped::NoSession);
+        }
         let hop = self.hops.entry(from).or_default();
-        let own = if node.is_public(from) || !is_for_neighbour {
+        let own = if node.is_public(from) || !links[0] {
             &mut hop.relayed
         } else {
             &mut hop.relayed_as_sentry
@@ -257,7 +307,7 @@ impl Ways {
         if !own.take(now) && !self.relayed.take(now) {
             return Err(Dropped::Overload);
         }
-        self.send_straight(now, next, Cargo::Other(&node.wrap(other, datagram)), node);
+        self.send_straight(now, next, Cargo::Other(&node.wrap(relays, datagram)), node);
         Ok(())
     }
 
@@ -334,4 +384,27 @@ impl Ways {
             self.outbox.push_back((sending, datagram));
         }
     }
+}
+
+/// A breadth-first search, which goes on only from hidden members. Gives the members after `start` on each way.
+fn chains_from(
+    start: PeerId,
+    next_to: impl Fn(PeerId) -> Vec<PeerId>,
+    node: &Surroundings<'_>,
+) -> Vec<Relays> {
+    let (mut chains, mut seen) = (Vec::new(), BTreeSet::from([start, node.around.me]));
+    let mut queue = VecDeque::from([(start, Relays::NONE)]);
+    while let Some((last, chain)) = queue.pop_front() {
+        for next in next_to(last).into_iter().filter(|&next| node.is_member(next)) {
+            let Some(longer) = chain.followed_by(&[next]).filter(|_| !seen.contains(&next)) else {
+                continue;
+            };
+            chains.push(longer);
+            if !node.is_public(next) {
+                seen.insert(next);
+                queue.push_back((next, longer));
+            }
+        }
+    }
+    chains
 }

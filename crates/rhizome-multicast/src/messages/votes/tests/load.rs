@@ -45,9 +45,45 @@ fn the_largest_votes_keep_up_with_both_rations_on_a_long_path() {
     }
 }
 
-/// See `journal/bugs/pb5-repeats-take-the-uplink.md`.
 #[test]
-#[should_panic(expected = "over the share")]
+fn the_largest_votes_keep_up_on_a_long_path_in_the_largest_committee() {
+    for (loss, one_way_ms) in [(0.0, 175), (0.3, 175), (0.1, 300)] {
+        let mut net = Net::new(2, &[], loss);
+        net.add_absent_members(MAX_COMMITTEE as u16 - 2);
+        net.one_way_ms = one_way_ms;
+        for number in 0..400 {
+            // To node 1 this is as both rations, and votes to all 511 would need an uplink of 5 Gbit/s.
+            net.nodes[0].votes.rations.clear();
+            net.send(0, Some(1), &numbered(number, 65_000)).unwrap();
+            net.run(135);
+        }
+        assert_eq!(lost(&mut net, 0..400), [0; 0], "at {loss}");
+    }
+}
+
+#[test]
+fn a_member_that_answers_and_confirms_nothing_keeps_to_the_share_and_has_no_vote_refused() {
+    let mut net = Net::new(3, &[], 0.0);
+    net.one_way_ms = 1;
+    vote_steadily(&mut net, 0..100, 900, 2);
+    net.cuts.insert((0, 2));
+    let before = net.nodes[0].votes.counters.bytes;
+    for number in 100..5100 {
+        vote_steadily(&mut net, number..number + 1, 900, 2);
+        let (now, votes) = (at(net.ms), &mut net.nodes[0].votes);
+        let outbound = &mut votes.voter(PeerId(2)).outbound;
+        let label = outbound.label(now);
+        outbound.handle_answer(now, label);
+        votes.schedule(now, PeerId(2));
+        net.log.clear();
+    }
+    let bits_per_s = (net.nodes[0].votes.counters.bytes - before) * 8 / 10;
+    let uplink = net.nodes[0].around.congestion.uplink_rate();
+    assert_eq!(net.got(1).len(), 5100);
+    assert!(bits_per_s <= uplink / 2, "over the share: {bits_per_s} of {uplink}");
+}
+
+#[test]
 fn repeats_to_members_that_have_died_keep_to_the_share_and_hold_no_other_vote_up() {
     let mut net = Net::new(13, &[], 0.0);
     net.one_way_ms = 1;
@@ -74,6 +110,9 @@ fn votes_that_fill_the_share_arrive_over_paths_that_are_lossier_than_the_links()
         net.log.clear();
     }
     assert!(admitted.len() < 200, "the share is never full");
+    // Beside those 24 s the share has a burst of 2 s, and the last votes' repairs are a debt.
+    let share = net.nodes[0].around.congestion.uplink_rate() / 4;
+    assert!(net.nodes[0].votes.counters.bytes * 8 <= 27 * share, "over the share");
     net.run(11_000);
     for node in 1..25 {
         let got = net.got(node);

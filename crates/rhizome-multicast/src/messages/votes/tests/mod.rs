@@ -105,6 +105,20 @@ fn a_restarted_receiver_gets_what_its_last_run_cannot_have_had_and_nothing_else(
     assert_eq!(Vec::from_iter(net.got(1).iter().map(|vote| vote[0])), b"abc");
 }
 
+/// See `journal/bugs/b104-vote-is-lost-just-after-a-restart.md`.
+#[test]
+#[should_panic(expected = "the vote is lost")]
+fn a_vote_that_is_sent_just_after_its_addressees_restart_arrives() {
+    let mut net = Net::new(2, &[], 0.0);
+    net.send(0, None, b"a").unwrap();
+    net.run(500);
+    net.restart(1);
+    net.run(1);
+    net.send(0, None, b"b").unwrap();
+    net.run(11_000);
+    assert_eq!(net.got(1).len(), 2, "the vote is lost");
+}
+
 #[test]
 fn an_outage_on_a_lossy_way_does_not_use_up_a_votes_parts() {
     let mut net = Net::new(2, &[], 0.6);
@@ -189,9 +203,45 @@ fn a_hidden_member_relays_between_its_pins_and_to_nobody_else() {
     }
 }
 
+/// Each node has a link with the next, unless both are public.
+fn row(count: u8, hidden: &[u32], loss: f64) -> Net {
+    let mut net = Net::new(count, hidden, loss);
+    for node in
+        (1..u32::from(count)).filter(|node| hidden.contains(node) || hidden.contains(&(node - 1)))
+    {
+        net.link(node as usize - 1, node as usize);
+    }
+    net
+}
+
+#[test]
+fn members_at_the_ends_of_two_chains_of_hidden_ones_reach_each_other() {
+    for (count, hidden) in
+        [(5, &[0, 1, 3, 4][..]), (8, &[0, 1, 2, 5, 6, 7]), (6, &[0, 1, 2, 3, 4, 5])]
+    {
+        let (mut net, last) = (row(count, hidden, 0.02), usize::from(count) - 1);
+        net.one_way_ms = 10;
+        net.send(0, Some(last as u32), &[0; 955]).unwrap();
+        net.run(10_000);
+        assert_eq!(net.got(last).len(), 1, "among {count}");
+        assert_all_reach_all(&mut net, &Vec::from_iter(0..=last));
+        let is_public = |node: usize| !hidden.contains(&(node as u32));
+        assert!(
+            net.log
+                .iter()
+                .all(|&(from, to, _)| from.abs_diff(to) == 1 || is_public(from) && is_public(to))
+        );
+    }
+}
+
 /// See `journal/bugs/rc7-messages-between-hidden-members.md`.
 #[test]
 #[should_panic(expected = "node 0 got")]
+fn members_that_are_seven_relays_apart_reach_each_other() {
+    assert_all_reach_all(&mut row(9, &[0, 1, 2, 3, 5, 6, 7, 8], 0.0), &[0, 8]);
+}
+
+#[test]
 fn a_member_behind_a_hidden_one_reaches_all() {
     let mut net = Net::new(4, &[2, 3], 0.0);
     (0..3).for_each(|node| net.link(node, node + 1));
@@ -263,7 +313,11 @@ fn a_member_that_ignores_its_ration_gets_no_more_through_and_fills_no_memory() {
 #[test]
 fn a_member_that_always_says_that_it_lacks_everything_is_given_up() {
     let (mut outbound, topic, data) = (Outbound::new(1), "t".parse().unwrap(), [0; MAX_VOTE_LEN]);
-    outbound.push(at(0), Arc::new(Shards::new(Shape::of(&topic, &data).unwrap(), &topic, &data)));
+    outbound.push(
+        at(0),
+        Arc::new(Shards::new(Shape::of(&topic, &data).unwrap(), &topic, &data)),
+        0,
+    );
     let welcome = packet::Welcome { ticket: 1, clear_for: Duration::ZERO, neighbours: Vec::new() };
     outbound.handle_welcome(at(0), &welcome);
     let mut sent = 0;

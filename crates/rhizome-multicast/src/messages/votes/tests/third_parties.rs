@@ -89,7 +89,8 @@ fn a_sentry_relays_nothing_to_an_address_at_which_the_addressee_does_not_receive
     for _ in 0..1000 {
         let hostile = &mut net.nodes[HOSTILE];
         let datagram = &hostile.messages.seal(accomplice, &[0; 900], &hostile.config).unwrap();
-        forge(&mut net, (HOSTILE, SENDER), &Packet::Relay { other: None, datagram });
+        let relays = &[relays::short_key(&hostile.config.roster, PeerId(SENDER as u32))];
+        forge(&mut net, (HOSTILE, SENDER), &Packet::Relay { relays, datagram });
         net.run(10);
     }
     assert_eq!(at_third_party(&net).max(), Some(HELLO_LEN));
