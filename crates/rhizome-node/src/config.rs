@@ -14,7 +14,7 @@ use crate::TokenFile;
 use crate::error::MIN_TOKEN_LEN;
 use crate::roster_file::{RosterFiles, RosterSource};
 use crate::sans_io::{Knowledge, Past, check_none_disowned, judge_roster};
-use crate::store::{Directory, Disk, Label, Ledger, OpenError, Opening, Outline, Store};
+use crate::store::{Directory, Disk, Label, Ledger, OpenError, Opening, Store};
 use crate::succession::{self, Descent};
 use crate::{ConfigError, Signer, SocketSigner, StartError};
 
@@ -249,7 +249,8 @@ impl Config {
         let epoch = Store::peek_epoch(&disk, self.label()).map_err(unusable)?;
         self.check_against(&ledger, &disk, &epoch, Knowledge::Current)?;
         if !may_disown {
-            check_none_disowned(ledger.newly_disowned(&self.roster, &disk).into_iter())?;
+            let disowned = ledger.newly_disowned(&self.roster, &disk);
+            check_none_disowned(disowned.map_err(|error| unusable(error.into()))?.into_iter())?;
         }
         Ok(())
     }
@@ -276,7 +277,8 @@ impl Config {
         saved_epoch: &[u8],
         knowledge: Knowledge,
     ) -> Result<(), StartError> {
-        let last = Outline::saved(disk)
+        let last = ledger
+            .outline(disk)
             .map_err(|error| StartError::DataDir(self.data_dir.clone(), error.into()))?;
         let epoch = rhizome_mesh::saved_epoch(saved_epoch);
         Ok(judge_roster(&self.roster, &Past { last, ledger, epoch, knowledge })?)

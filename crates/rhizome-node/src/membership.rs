@@ -160,6 +160,9 @@ impl Node {
         if was_judged {
             self.0.shared.packets.tell(|driver| driver.mesh.end_defence());
             self.0.shared.notes.remember_roster(self.roster());
+            // The roster is in force whatever the disk says. After a failure the notes thread tries again.
+            let shared = Arc::clone(&self.0.shared);
+            let _ = aside(move || shared.notes.flush_roster(&shared.store)).await?;
         }
         Ok(reloaded)
     }

@@ -1,34 +1,55 @@
 //! The records that are not about a block's own file: prunings, gaps, disputes and cut-offs.
 
 use std::io;
+use std::sync::atomic::Ordering;
 
 use rhizome_mesh::{BlockName, Conflict, CutOff, PublicKey};
 
-use super::Store;
+use super::disk::is_full;
 use super::group_commit::Staged;
 use super::record::Fact;
+use super::{Condition, Store, blocks};
 
 /// Records that become durable in order, and share a sync.
 pub struct Changes<'a> {
     staged: &'a mut Staged,
     /// The heights whose files can go afterwards.
-    released: Vec<u64>,
+    released: &'a mut Vec<u64>,
 }
 
 impl Store {
     /// Makes some changes durable. After an error, some of the first may have been recorded.
     pub fn record(&self, make: impl FnOnce(&mut Changes)) -> io::Result<()> {
-        self.commit(|staged| {
-            let mut changes = Changes { staged, released: Vec::new() };
-            make(&mut changes);
-            self.leftovers.lock().extend(changes.released);
-        })?;
+        let mut released = Vec::new();
+        let recorded = self.commit(|staged| {
+            make(&mut Changes { staged, released: &mut released });
+            self.leftovers.lock().extend(&released);
+        });
+        let lacks_space = recorded.as_ref().is_err_and(is_full);
+        if self.log_lacks_space.swap(lacks_space, Ordering::SeqCst) && lacks_space {
+            self.make_way(&released);
+        }
+        recorded?;
         // A file goes only once the floor that has passed it is durable.
         let floor = self.ledger().floor();
         let spent: Vec<_> = self.leftovers.lock().extract_if(..=floor, |_| true).collect();
         spent.into_iter().for_each(|height| self.discard(height));
         self.remove_spent_rivals();
         Ok(())
+    }
+
+    /// Removes the files of a pruning for which the log has twice had no space, since the reserve has been taken or the file system
+    /// copies on write. Until a later try has recorded the pruning, those blocks count as lost.
+    fn make_way(&self, heights: &[u64]) {
+        for &height in heights {
+            self.drafts.with(height, |_| {
+                let is_delivered = self.ledger().delivered(height).is_some();
+                if is_delivered && !self.abandoned.lock().contains_key(&height) {
+                    self.unsound.lock().insert(height, Condition::Damaged);
+                    let _ = self.disk.remove(&blocks::file_name(height));
+                }
+            });
+        }
     }
 }
 

@@ -2,6 +2,8 @@
 //!
 //! The node never writes the operator's file, which may be read-only or shared with other nodes.
 //!
+//! Invariant: while `roster` exists, `roster.mirror` is either missing or a copy of it. So the mirror can stand in for it.
+//!
 //! ```text
 //! # checksum BLAKE3 OF ALL LATER LINES
 //! # replaces EDITION OF THE ROSTER FILE
@@ -13,6 +15,7 @@ use std::io;
 use super::Disk;
 use super::lookup::Lookup;
 
+const MIRROR: &str = "roster.mirror";
 const MAX_BYTES: usize = 64 << 20;
 
 /// A hash of what a roster file says. Comments, spacing and line ends do not count, so that saving the file anew does not
@@ -54,9 +57,33 @@ impl Edition {
 impl GivenRoster {
     pub const FILE: &str = "roster";
 
-    /// A damaged file is an error, because the roster file in its place may be far out of date.
+    /// Damage to both copies is an error, because the roster file in their place may be far out of date.
     pub fn read(disk: &dyn Disk) -> io::Result<Option<Self>> {
-        match Lookup::from(disk.read(Self::FILE, MAX_BYTES)).parse(|file| Self::parse(&file)) {
+        Self::read_copy(disk, Self::FILE).or_else(|error| {
+            // The operator may have deleted the file, and left the mirror.
+            let exists =
+                disk.list("").is_ok_and(|all| all.iter().any(|(name, _)| name == Self::FILE));
+            match Self::read_copy(disk, MIRROR) {
+                Ok(Some(roster)) if exists => Ok(Some(roster)),
+                _ => Err(error),
+            }
+        })
+    }
+
+    /// Writes a copy again that is damaged, or that an earlier release or a crash has left out.
+    pub fn mend(disk: &dyn Disk) -> io::Result<()> {
+        let Some(roster) = Self::read(disk)? else { return Ok(()) };
+        for name in [Self::FILE, MIRROR] {
+            if !Self::read_copy(disk, name).is_ok_and(|found| found.as_ref() == Some(&roster)) {
+                disk.replace(name, &roster.to_bytes())?;
+                disk.sync_dir("")?;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_copy(disk: &dyn Disk, name: &str) -> io::Result<Option<Self>> {
+        match Lookup::from(disk.read(name, MAX_BYTES)).parse(|file| Self::parse(&file)) {
             Lookup::Found(roster) => Ok(Some(roster)),
             Lookup::Absent => Ok(None),
             Lookup::Damaged(error) | Lookup::Unknown(error) => Err(error),
@@ -76,6 +103,7 @@ impl GivenRoster {
     }
 
     pub fn save(&self, disk: &dyn Disk) -> Result<(), SaveError> {
+        disk.remove(MIRROR).and_then(|()| disk.sync_dir("")).map_err(SaveError::NotSaved)?;
         if let Err(error) = disk.replace(Self::FILE, &self.to_bytes()) {
             // A rename that fails may have taken place.
             return Err(match Self::read(disk) {
@@ -83,7 +111,11 @@ impl GivenRoster {
                 _ => SaveError::InDoubt(error),
             });
         }
-        disk.sync_dir("").map_err(SaveError::InDoubt)
+        disk.sync_dir("").map_err(SaveError::InDoubt)?;
+        if let Err(error) = Self::mend(disk) {
+            tracing::warn!(%error, "cannot write the file `{MIRROR}`; the next start tries again");
+        }
+        Ok(())
     }
 
     /// Removes a roster that an edit of the file has outranked. Otherwise undoing that edit would bring it back.
@@ -94,7 +126,11 @@ impl GivenRoster {
                 format!("cannot remove the file `{}`: {error}", Self::FILE),
             )
         };
-        disk.remove(Self::FILE).map_err(named).map_err(SaveError::NotSaved)?;
+        [MIRROR, Self::FILE]
+            .iter()
+            .try_for_each(|name| disk.remove(name))
+            .map_err(named)
+            .map_err(SaveError::NotSaved)?;
         disk.sync_dir("").map_err(named).map_err(SaveError::InDoubt)
     }
 }

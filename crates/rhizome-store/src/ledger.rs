@@ -2,6 +2,7 @@
 //! that are durable, and does no I/O, so the simulator's disks keep the same ledger.
 
 mod conflicts;
+mod documents;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +12,7 @@ use rhizome_mesh::{
 };
 use tracing::error;
 
+use self::documents::Documents;
 use super::record::{Fact, Header, Record, Segment};
 use crate::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 
@@ -69,6 +71,7 @@ pub struct Ledger {
     cut_offs: BTreeMap<PublicKey, u64>,
     /// Each with the index of the last of its three records.
     conflicts: Conflicts<u64>,
+    documents: Documents,
     /// The deliveries before [`Fact::Retired`].
     retired: BTreeMap<u64, u64>,
     /// The index of that record, or 0.
@@ -106,6 +109,7 @@ impl Ledger {
             retired_before: 0,
             cut_offs: BTreeMap::new(),
             conflicts: Conflicts::default(),
+            documents: Documents::default(),
             highest: BTreeMap::new(),
             lowest: None,
             early_gaps: BTreeMap::new(),
@@ -312,6 +316,9 @@ impl Ledger {
                 self.retired_before = record.index;
             }
             Fact::Disputed { .. } | Fact::Conflict { .. } => self.end_conflict(record.index),
+            &Fact::Page { topic, number, pages, .. } => {
+                self.documents.handle_page(topic, (number, pages), record.index, &self.records)
+            }
             Fact::Conflicting(_) | Fact::Pruned { .. } | Fact::Unknown(_) | Fact::Lost => {}
         }
         if self.heights().next().is_some_and(|lowest| lowest <= record.floor) {
@@ -351,6 +358,9 @@ impl Ledger {
                     Fact::CutOff(cut_off) => self.cut_offs.get(&cut_off.key),
                     &Fact::Gap { from, to } => self.early_gaps.get(&(from, to)),
                     Fact::Retired => Some(index).filter(|_| !self.retired.is_empty()),
+                    Fact::Page { topic, .. } => {
+                        Some(index).filter(|index| self.documents.relies_on(topic, index))
+                    }
                     Fact::Conflicting(Header { height, .. })
                     | Fact::Conflict { height }
                     | Fact::Disputed { height, .. } => Some(index)
@@ -403,6 +413,7 @@ impl Ledger {
             + blocks
             + retired
             + others
+            + self.documents.records()
             + self.conflicts.names().len() * conflicts::RECORDS as usize
             + self.highest.len()
             + usize::from(self.lowest.is_some())
@@ -463,6 +474,13 @@ impl Ledger {
     /// This block, if it is stored under its hash: a rival, or an inherited one that is not its height's own.
     pub fn by_hash(&self, name: BlockName) -> Option<&Header> {
         self.inherited(name).filter(|_| self.find(name).is_none()).or(self.rival(name))
+    }
+
+    /// Every block whose file the node must be able to read, but for those that are only signed.
+    pub fn stored(&self) -> impl Iterator<Item = &Header> {
+        let inherited = self.inherited.keys().filter(|&&name| self.find(name).is_none());
+        let own = self.delivered.values().filter_map(|index| self.header(index));
+        own.chain(self.rivals()).chain(inherited.filter_map(|&name| self.inherited(name)))
     }
 
     /// Whether this producer has seen a block of the window confirmed.

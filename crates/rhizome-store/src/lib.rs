@@ -1,7 +1,7 @@
 //! What a node keeps on disk, and the order of writes that makes a delivery happen exactly once.
 //!
 //! ```text
-//! deliveries.log, deliveries.mirror   what was delivered, missed, signed, disputed, pruned and cut off
+//! deliveries.log, deliveries.mirror   what was delivered, missed, signed, disputed, pruned and cut off, and the last roster
 //! deliveries.stopped                  the node stopped cleanly, so the mirror has every record
 //! reserve                             space for rewriting the log on a full disk
 //! blocks/HEIGHT                       a block's bytes and manifests
@@ -16,9 +16,7 @@
 //! skips                               which skipped heights are proven to have no block
 //! epoch                               the witnesses in office, as this node knows them
 //! segments                            what was signed of blocks whose streams have not ended
-//! disowned                            the last roster in force, and the blocks that it disowned
-//! members                             who was in that roster
-//! roster                              the last roster that a client gave
+//! roster, roster.mirror               the last roster that a client gave
 //! ```
 //!
 //! A block's bytes are synced before its record is written, and the record is synced before it
@@ -154,6 +152,8 @@ pub struct Store {
     /// An append failed, so the log file may hold a record that the ledger does not. Until the log
     /// is rewritten no block file is removed, because a restart would bring that record to life.
     log_in_doubt: AtomicBool,
+    /// The last [`Self::record`] failed on a full disk.
+    log_lacks_space: AtomicBool,
     /// What is wrong with each of the [`side_files`].
     file_errors: Mutex<BTreeMap<&'static str, String>>,
     gaps: AtomicU64,
@@ -217,6 +217,7 @@ impl Store {
             evidence: Mutex::default(),
             leftovers: Mutex::default(),
             log_in_doubt: AtomicBool::new(false),
+            log_lacks_space: AtomicBool::new(false),
             file_errors: Mutex::default(),
             gaps: AtomicU64::new(0),
             appended: watch::Sender::new(()),
@@ -244,9 +245,8 @@ impl Store {
 
     fn take_stock(&self) -> io::Result<Found> {
         let (neighbours, rates) = (self.remembered_neighbours(), self.remembered_rates());
-        let (was_given_position, entered) =
-            (self.was_given_position()?, self.remembered_entered()?);
-        let (bulletins, skips) = (self.remembered_bulletins()?, self.remembered_skips()?);
+        let (was_given_position, entered) = (self.was_given_position()?, self.remembered_entered());
+        let (bulletins, skips) = (self.remembered_bulletins(), self.remembered_skips()?);
         let mut found = Found {
             neighbours,
             rates,

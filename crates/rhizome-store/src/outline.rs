@@ -1,30 +1,66 @@
-//! The file `members`: the [`Outline`] of the last roster in force, with which a start compares its roster.
+//! The [`Outline`] of the last roster in force, with which a start compares its roster.
+//!
+//! The log has it as little-endian numbers of 8 bytes. Up to format 9 it was the file `members`.
+//!
+//! ```text
+//! founded | first height | 1 if there are lists | number of members | { member } | { producer | its list }
+//! ```
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use rhizome_mesh::{PublicKey, Roster};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use tracing::error;
 
 use super::lookup::{Lookup, unreadable};
-use super::{Disk, Store};
+use super::record::Topic;
+use super::{Disk, Ledger};
 
-const MEMBERS: &str = "members";
+pub(super) const MEMBERS: &str = "members";
 const MAX_BYTES: usize = 16 << 20;
 
-type Lists = BTreeMap<PublicKey, BTreeSet<PublicKey>>;
+/// Stands for a key or a set of keys, so that a large roster takes few records. A collision would only let an
+/// operator's mistake pass.
+type Mark = u64;
 
 /// What the next roster is compared with.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq)]
 pub struct Outline {
     /// The number in the line `genesis`, or 0.
     pub founded: u64,
     /// Release 0.4.0 did not save this.
     pub first_height: Option<u64>,
-    pub members: BTreeSet<PublicKey>,
+    pub members: Members,
     /// Each producer's `witnesses`, if the members cannot form epochs.
-    lists: Option<Lists>,
+    lists: Option<BTreeMap<Mark, Mark>>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Members(BTreeSet<Mark>);
+
+/// An outline with whole keys, as the file `members` has it.
+#[derive(Deserialize)]
+struct Unabridged {
+    founded: u64,
+    first_height: Option<u64>,
+    members: BTreeSet<PublicKey>,
+    lists: Option<BTreeMap<PublicKey, BTreeSet<PublicKey>>>,
+}
+
+impl Members {
+    pub fn contains(&self, key: &PublicKey) -> bool {
+        self.0.contains(&mark([key]))
+    }
+}
+
+impl From<Unabridged> for Outline {
+    fn from(Unabridged { founded, first_height, members, lists }: Unabridged) -> Outline {
+        let members = Members(members.iter().map(|key| mark([key])).collect());
+        let lists =
+            lists.map(|lists| lists.iter().map(|(key, list)| (mark([key]), mark(list))).collect());
+        Outline { founded, first_height, members, lists }
+    }
 }
 
 impl Outline {
@@ -32,12 +68,12 @@ impl Outline {
         let producers = roster.producers().iter().map(|&id| roster.member(id));
         let lists =
             producers.map(|member| (member.key, member.witnesses.iter().copied().collect()));
-        Outline {
+        Outline::from(Unabridged {
             founded: roster.genesis().map_or(0, |genesis| genesis.epoch),
             first_height: Some(roster.first_height()),
             members: roster.ids().map(|id| roster.member(id).key).collect(),
             lists: (!roster.has_epochs()).then(|| lists.collect()),
-        }
+        })
     }
 
     /// Without epochs, nothing makes new witnesses copy from the old ones.
@@ -52,11 +88,33 @@ impl Outline {
         }
     }
 
-    /// A directory of an earlier release has none.
-    pub fn saved(disk: &dyn Disk) -> io::Result<Option<Outline>> {
+    /// The document for a roster.
+    pub(super) fn encode(roster: &Roster) -> Vec<u8> {
+        let Outline { founded, members: Members(members), lists, .. } = Outline::of(roster);
+        let head = [founded, roster.first_height(), lists.is_some().into(), members.len() as u64];
+        let lists = lists.into_iter().flatten().flat_map(<[Mark; 2]>::from);
+        head.into_iter().chain(members).chain(lists).flat_map(u64::to_le_bytes).collect()
+    }
+
+    fn decode(document: &[u8]) -> Option<Outline> {
+        let mut numbers = document.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+        let mut next = || numbers.next();
+        let (founded, first_height, has_lists) = (next()?, Some(next()?), next()? == 1);
+        let members = Members((0..next()?).map(|_| next()).collect::<Option<_>>()?);
+        let lists = has_lists.then(|| std::iter::from_fn(|| next().zip(next())).collect());
+        Some(Outline { founded, first_height, members, lists })
+    }
+}
+
+impl Ledger {
+    /// The last roster's outline. A directory of 0.3.0 or earlier has none.
+    pub fn outline(&self, disk: &dyn Disk) -> io::Result<Option<Outline>> {
+        if let Some(document) = self.document(Topic::MEMBERS) {
+            return Ok(Outline::decode(&document));
+        }
         let file = Lookup::from(disk.read(MEMBERS, MAX_BYTES));
-        match file.parse(|file| toml::from_slice(&file).ok()) {
-            Lookup::Found(outline) => Ok(Some(outline)),
+        match file.parse(|file| toml::from_slice::<Unabridged>(&file).ok()) {
+            Lookup::Found(outline) => Ok(Some(outline.into())),
             Lookup::Absent => Ok(None),
             Lookup::Damaged(error) => {
                 error!(%error, "cannot compare the roster with the file `{MEMBERS}`");
@@ -67,13 +125,7 @@ impl Outline {
     }
 }
 
-impl Store {
-    /// The caller syncs the directory.
-    pub(super) fn remember_outline(&self, roster: &Roster) -> io::Result<()> {
-        let text = toml::to_string(&Outline::of(roster)).map_err(io::Error::other)?;
-        if self.disk.read(MEMBERS, MAX_BYTES).is_ok_and(|file| file == text.as_bytes()) {
-            return Ok(());
-        }
-        self.disk.replace(MEMBERS, text.as_bytes())
-    }
+fn mark<'a>(keys: impl IntoIterator<Item = &'a PublicKey>) -> Mark {
+    let hash = blake3::hash(&Vec::from_iter(keys.into_iter().flat_map(|key| key.0)));
+    Mark::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use rhizome_mesh::BlockName;
 use tracing::{info, warn};
 
-use super::{BLOCKS, Header, Store, blocks};
+use super::{BLOCKS, Header, Store, blocks, rivals};
 
 /// Why a block cannot be read.
 #[derive(Debug, PartialEq, Eq)]
@@ -70,25 +70,27 @@ impl Store {
         ledger.own(height).map(Header::name)
     }
 
-    /// The delivered blocks that count as sound, although the folder shows no whole file of theirs. This is only a
+    /// The blocks that count as sound, although the folder shows no whole file of theirs. This is only a
     /// hint, since the listing may fail or be overtaken: a read decides.
     pub fn vanished(&self) -> Vec<BlockName> {
-        let delivered: Vec<_> = {
-            let ledger = self.ledger();
-            let delivered = ledger.heights().filter_map(|height| ledger.delivered(height));
-            delivered.map(|header| (header.name(), header.size as u64)).collect()
-        };
+        let stored = Vec::from_iter(self.ledger().stored().cloned());
         let files = match self.disk.list(BLOCKS) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Vec::new(),
             files => files.unwrap_or_default(),
         };
-        let lengths: BTreeMap<u64, u64> =
-            files.into_iter().filter_map(|(name, len)| Some((name.parse().ok()?, len))).collect();
-        (delivered.into_iter())
-            .filter(|(name, size)| lengths.get(&name.height.0).is_none_or(|len| len <= size))
-            .map(|(name, _)| name)
-            .filter(|&name| self.condition(name) == Some(Condition::Sound))
-            .collect()
+        let lengths = BTreeMap::from_iter(
+            files.into_iter().map(|(name, len)| (format!("{BLOCKS}/{name}"), len)),
+        );
+        let has_vanished = |header: &&Header| {
+            let lacks = |file| lengths.get(&file).is_none_or(|&len| len <= header.size as u64);
+            match self.condition(header.name()) {
+                Some(condition) => {
+                    condition == Condition::Sound && lacks(blocks::file_name(header.height))
+                }
+                None => lacks(rivals::file_name(header.name())),
+            }
+        };
+        stored.iter().filter(has_vanished).map(Header::name).collect()
     }
 
     /// The chunks of a delivered block, if it is so new that they are still in memory.

@@ -14,8 +14,8 @@ use rhizome_mesh::{BlockHash, BlockName, CutOff, Height, Origin, PublicKey, Sign
 
 pub const SLOT: usize = 512;
 const CHECKSUM: usize = 16;
-/// Room for the part of a record whose length varies: a signed header or a reason.
-const TAIL: usize = 384;
+/// Room for the part of a record whose length varies: a signed header, a reason or a page.
+pub const TAIL: usize = 384;
 
 /// What the store knows about a block.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -86,9 +86,26 @@ pub enum Fact {
     Lifted {
         key: PublicKey,
     },
+    /// A part of a document, which replaces the last of its topic once all `pages` have followed one another.
+    Page {
+        topic: Topic,
+        number: u32,
+        pages: u32,
+        bytes: Bytes,
+    },
     /// The kind and fields of a record that a later release wrote. It is kept and otherwise ignored,
     /// so that a rollback voids no cursor.
     Unknown(Bytes),
+}
+
+/// What a document in the log is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Topic(u8);
+
+impl Topic {
+    pub(crate) const MEMBERS: Topic = Topic(0);
+    pub(crate) const DISOWNED: Topic = Topic(1);
+    pub(crate) const SKIPS: Topic = Topic(2);
 }
 
 /// A fact and the state of the log after it, so that each record can be understood alone.
@@ -190,6 +207,12 @@ impl Record {
                 slot.put_u8(5);
                 slot.put_slice(&key.0);
             }
+            Fact::Page { topic, number, pages, bytes } => {
+                slot.put_slice(&[34, topic.0]);
+                slot.put_u32_le(*number);
+                slot.put_u32_le(*pages);
+                put_tail(&mut slot, bytes);
+            }
             Fact::Unknown(bytes) => slot.put_slice(bytes),
         }
         assert!(slot.len() <= SLOT - size_of::<u16>(), "every record's tail is bounded");
@@ -231,6 +254,12 @@ impl Record {
             }),
             32 => Fact::Conflicting(header(body)?),
             33 => Fact::Conflict { height: number(body)? },
+            34 => Fact::Page {
+                topic: Topic(body.try_get_u8().ok()?),
+                number: body.try_get_u32_le().ok()?,
+                pages: body.try_get_u32_le().ok()?,
+                bytes: Bytes::copy_from_slice(tail(body)?),
+            },
             5 => Fact::Lifted { key: array(body)?.into() },
             // Kind 6 is taken: 0.2.0 wrote it for heights that it called skipped.
             7 => Fact::Pruned { height: number(body)? },

@@ -2,7 +2,10 @@
 //!
 //! A node runs on without any of these files, and gives no wrong answer for that. One that is damaged or cannot be
 //! written is logged, and is among [`Store::file_errors`] until it has been written again. One that cannot be read may be intact,
-//! so that fails the start if answers rest on it, as on `skips` and `given-position`. The others are hints.
+//! so that fails the start if answers rest on it, as on `given-position`. The others are hints.
+//!
+//! A node that goes without `skips` promises what that file may waive. So the file's checksum has a salt, which is in the log
+//! and changes at such a start: no later one can then take the file for sound.
 
 use std::fmt::Display;
 use std::io;
@@ -13,6 +16,7 @@ use tracing::error;
 
 use super::Store;
 use super::lookup::{Lookup, unreadable};
+use super::record::Topic;
 
 const NEIGHBOURS: &str = "neighbours";
 const RATES: &str = "rates";
@@ -21,6 +25,8 @@ const GIVEN_POSITION: &str = "given-position";
 const BULLETINS: &str = "bulletins";
 const SKIPS: &str = "skips";
 const MAX_COUNTED_BYTES: usize = 1 << 17;
+/// So often a start tries to read a file before it goes without.
+const READS: usize = 3;
 const ENTERED: &str = "entered";
 const MAX_REMEMBERED_SPANS: usize = 8192;
 const MAX_REMEMBERED_NEIGHBOURS: usize = 64;
@@ -90,7 +96,12 @@ impl Store {
 
     /// Notes what the mesh has waived and proven of skipped heights: a hash of the bytes, and those.
     pub fn remember_skips(&self, bytes: &[u8]) -> io::Result<()> {
-        self.replace_durably(SKIPS, &[&BlockHash::of(bytes).0[..], &counted(bytes)].concat())
+        self.replace_durably(SKIPS, &[&self.checksum_of_skips(bytes)[..], &counted(bytes)].concat())
+    }
+
+    fn checksum_of_skips(&self, bytes: &[u8]) -> [u8; 32] {
+        let salt = self.ledger().document(Topic::SKIPS).unwrap_or_default();
+        BlockHash::of(&[&salt, bytes].concat()).0
     }
 
     /// What is wrong with these files, if anything.
@@ -131,21 +142,21 @@ impl Store {
         self.report(name, format!("the node has started without the file `{name}`: {why}"));
     }
 
-    /// Gives the default for a file that is missing, cannot be read or does not `parse`. Only `skips` must be read
-    /// if it may be intact, since it holds what the node has promised to others.
+    /// Gives the default for a file that is missing, cannot be read or does not `parse`.
     fn read_side_file<T: Default>(
         &self,
         name: &'static str,
         most: usize,
         parse: impl FnOnce(Vec<u8>) -> Option<T>,
-    ) -> io::Result<T> {
-        match Lookup::from(self.disk.read(name, most)).parse(parse) {
-            Lookup::Found(value) => return Ok(value),
+    ) -> T {
+        let read = || self.disk.read(name, most);
+        match Lookup::from((1..READS).fold(read(), |last, _| last.or_else(|_| read()))).parse(parse)
+        {
+            Lookup::Found(value) => return value,
             Lookup::Absent => {}
-            Lookup::Unknown(error) if name == SKIPS => return Err(unreadable(name, &error)),
             Lookup::Damaged(error) | Lookup::Unknown(error) => self.report_lacking(name, &error),
         }
-        Ok(T::default())
+        T::default()
     }
 
     /// The bytes of a file that only saves time, or none.
@@ -158,23 +169,30 @@ impl Store {
         Vec::new()
     }
 
-    pub(super) fn remembered_bulletins(&self) -> io::Result<Bytes> {
+    pub(super) fn remembered_bulletins(&self) -> Bytes {
         self.read_side_file(BULLETINS, 4 + MAX_COUNTED_BYTES, |file| parse_counted(&file))
     }
 
     pub(super) fn remembered_skips(&self) -> io::Result<Bytes> {
         let skips = self.read_side_file(SKIPS, 32 + 4 + MAX_COUNTED_BYTES, |file| {
             let (hash, rest) = file.split_first_chunk()?;
-            parse_counted(rest).filter(|bytes| BlockHash::of(bytes).0 == *hash)
-        })?;
+            parse_counted(rest).filter(|bytes| self.checksum_of_skips(bytes) == *hash)
+        });
         if self.file_errors.lock().contains_key(SKIPS) {
-            // The mesh now promises what the damaged file may waive, so no later start may read the file.
-            let _ = self.disk.remove(SKIPS).and_then(|()| self.disk.sync_dir(""));
+            self.commit(|staged| {
+                let salt = staged.ledger().last_index().to_le_bytes();
+                staged
+                    .ledger()
+                    .pages(Topic::SKIPS, &salt)
+                    .into_iter()
+                    .for_each(|page| staged.push(page));
+            })
+            .or_else(|_| self.disk.remove(SKIPS).and_then(|()| self.disk.sync_dir("")))?;
         }
         Ok(skips)
     }
 
-    pub(super) fn remembered_entered(&self) -> io::Result<Vec<Span>> {
+    pub(super) fn remembered_entered(&self) -> Vec<Span> {
         self.read_side_file(ENTERED, 40 + MAX_REMEMBERED_SPANS * 16, |file| parse_entered(&file))
     }
 

@@ -5,6 +5,7 @@
 //! Now and then the folder is listed too, which shows the files that have vanished since they were read.
 //! Bytes may also go bad in place, so all blocks are read again in turn.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rhizome_mesh::{BlockName, Height, SignedHeader, Time};
@@ -28,12 +29,13 @@ pub struct Checks {
     scrub: Scrub,
 }
 
-/// A pass over the delivered blocks, newest first. The reads after a start stand for the first pass.
+/// A pass over the stored blocks, newest first. The first covers only those that are stored under their hashes, since the
+/// others are read after a start anyway.
 #[derive(Default)]
 struct Scrub {
     began_at: Option<Time>,
-    /// The heights below this one are left.
-    reached: u64,
+    /// The blocks that are left, with their sizes.
+    left: BTreeMap<BlockName, usize>,
     rounds_to_rest: usize,
 }
 
@@ -44,16 +46,18 @@ impl Scrub {
             self.rounds_to_rest -= 1;
             return None;
         }
-        let Some(height) = ledger.heights().rfind(|&height| height < self.reached) else {
-            if now - *self.began_at.get_or_insert(now) >= SCRUB_EVERY {
-                (self.began_at, self.reached) = (Some(now), u64::MAX);
+        let next = self.left.pop_last().filter(|(name, _)| name.height.0 > ledger.floor());
+        let Some((name, size)) = next else {
+            if self.began_at.is_none_or(|at| now - at >= SCRUB_EVERY) {
+                let is_first = self.began_at.replace(now).is_none();
+                let all = ledger.stored().map(|header| (header.name(), header.size));
+                self.left =
+                    all.filter(|&(name, _)| !is_first || ledger.by_hash(name).is_some()).collect();
             }
             return None;
         };
-        let header = ledger.delivered(height)?;
-        self.reached = height;
-        self.rounds_to_rest = header.size.saturating_sub(1) / SCRUBBED_IN_A_ROUND;
-        Some(header.name())
+        self.rounds_to_rest = size.saturating_sub(1) / SCRUBBED_IN_A_ROUND;
+        Some(name)
     }
 }
 

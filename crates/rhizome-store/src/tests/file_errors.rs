@@ -50,16 +50,12 @@ fn a_file_that_is_cut_short_is_shown_and_not_used() {
 }
 
 #[test]
-fn an_unreadable_hint_is_shown_and_unreadable_skips_fail_the_start() {
+fn an_unreadable_file_is_shown_and_stops_no_start() {
     for name in ["skips", "entered", "bulletins", "confirmed", "neighbours", "rates"] {
         let (disk, store) = delivered([]);
         write(&store, name).unwrap();
         disk.spoil_sectors(name, 0..1);
-        if name == "skips" {
-            assert!(try_open(&disk).is_err_and(|error| error.to_string().contains(name)));
-        } else {
-            assert_shows(&try_open(&disk).unwrap().0, name);
-        }
+        assert_shows(&try_open(&disk).unwrap().0, name);
     }
 }
 
@@ -75,6 +71,24 @@ fn skips_outlive_a_power_loss_and_no_changed_bit_goes_unnoticed() {
         disk.tamper("skips", |bytes| bytes[at] ^= 1);
         let (store, found) = try_open(&disk).unwrap();
         assert_shows(&store, "skips");
-        assert!(found.skips.is_empty() && disk.read("skips", 100).is_err());
+        assert!(found.skips.is_empty());
+        disk.tamper("skips", |bytes| bytes[at] ^= 1);
+        assert!(try_open(&disk).unwrap().1.skips.is_empty(), "the file counts again");
+    }
+}
+
+#[test]
+fn skips_that_a_start_could_not_read_never_count_again_and_later_ones_do() {
+    let (disk, mut store) = delivered([]);
+    for _ in 0..2 {
+        write(&store, "skips").unwrap();
+        assert_eq!(try_open(&disk).unwrap().1.skips, "proven");
+        disk.spoil_sectors("skips", 0..1);
+        assert_eq!(try_open(&disk).unwrap().1.skips, "");
+        disk.lose_power(Survivors::None);
+        disk.spoil_sectors("skips", 0..0);
+        let found;
+        (store, found) = try_open(&disk).unwrap();
+        assert_eq!(found.skips, "");
     }
 }

@@ -95,3 +95,29 @@ fn a_repair_on_a_full_disk_needs_no_space_but_that_of_the_wrong_file() {
         TestBlock::at(1).assert_held(&open(&disk));
     }
 }
+
+#[test]
+fn a_pruning_frees_space_although_the_log_has_none_for_its_record() {
+    for restarts in [false, true] {
+        let (disk, mut store) = delivered([]);
+        for TestBlock { header, bytes, .. } in (1..=58).map(TestBlock::at) {
+            store.deliver(&header, &[bytes], &[vec![0; 4000].into()]).unwrap();
+        }
+        assert!((59..=60).all(|height| store_block(&store, height)));
+        let abandoned = TestBlock::at(1).header.name();
+        store.keep_abandoned(abandoned, usize::MAX).unwrap();
+        // The log must be rewritten, and another program has taken the reserve's space.
+        store.log.lock().distrust();
+        disk.remove("reserve").unwrap();
+        disk.set_capacity(disk.bytes_used());
+        assert!((0..2).all(|_| store.prune(58).is_err()));
+        if restarts {
+            store = open(&disk);
+        }
+        store.prune(58).unwrap();
+        assert!(store_block(&store, 61));
+        (59..=61).for_each(|height| TestBlock::at(height).assert_held(&store));
+        store.read_named(abandoned).unwrap();
+        assert_eq!(store.ledger().seq(), 61);
+    }
+}

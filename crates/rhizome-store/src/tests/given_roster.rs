@@ -1,7 +1,7 @@
 //! The roster that a client gives, on a disk that fails.
 
 use super::fake_disk::{Failure, FakeDisk, Survivors};
-use crate::{Edition, GivenRoster, SaveError};
+use crate::{Disk, Edition, GivenRoster, SaveError};
 
 fn roster(network: &str) -> GivenRoster {
     let text = format!("network = \"{network}\"\n").repeat(20);
@@ -11,7 +11,7 @@ fn roster(network: &str) -> GivenRoster {
 #[test]
 fn after_a_failure_at_any_step_a_start_finds_the_roster_that_the_answer_implies() {
     let (old, new, mut answers) = (roster("old"), roster("new"), [0; 3]);
-    for (step, seed) in (0..8).flat_map(|step| (0..10).map(move |seed| (step, seed))) {
+    for (step, seed) in (0..16).flat_map(|step| (0..10).map(move |seed| (step, seed))) {
         for failure in [Failure::Once, Failure::Forever] {
             let disk = FakeDisk::default();
             assert!(old.save(&disk).is_ok());
@@ -25,6 +25,8 @@ fn after_a_failure_at_any_step_a_start_finds_the_roster_that_the_answer_implies(
             disk.lose_power(if seed == 0 { Survivors::None } else { Survivors::Drawn(seed) });
             let found = GivenRoster::read(&disk).unwrap().unwrap();
             assert!(allowed.contains(&&found), "step {step}, seed {seed}, {failure:?}");
+            disk.spoil_sectors(GivenRoster::FILE, 0..1);
+            assert!(GivenRoster::read(&disk).ok().is_none_or(|mirrored| mirrored == Some(found)));
         }
     }
     assert!(!answers.contains(&0), "{answers:?}");
@@ -69,4 +71,23 @@ fn the_editions_that_the_last_release_saved_still_match_their_files() {
         let saved = format!("# checksum {}\n{rest}", blake3::hash(rest.as_bytes()));
         assert!(GivenRoster::parse(saved.as_bytes()).unwrap().replaces.is_of(file.as_bytes()));
     }
+}
+
+#[test]
+fn either_copy_stands_in_for_the_other_and_a_deleted_roster_stays_gone() {
+    let (disk, given) = (FakeDisk::default(), roster("given"));
+    assert!(given.save(&disk).is_ok());
+    for name in ["roster", "roster.mirror", "roster"] {
+        let faults: [&dyn Fn(); 2] =
+            [&|| disk.tamper(name, Vec::clear), &|| disk.spoil_sectors(name, 0..1)];
+        for fault in faults {
+            fault();
+            assert_eq!(GivenRoster::read(&disk).unwrap().as_ref(), Some(&given));
+            GivenRoster::mend(&disk).unwrap();
+        }
+    }
+    disk.remove("roster").unwrap();
+    assert_eq!(GivenRoster::read(&disk).unwrap(), None);
+    disk.fail_any_after(0, Failure::Once, rustix::io::Errno::IO.raw_os_error());
+    GivenRoster::read(&disk).unwrap_err();
 }

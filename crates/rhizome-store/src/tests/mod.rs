@@ -31,6 +31,8 @@ mod retention;
 #[cfg(test)]
 mod rivals;
 #[cfg(test)]
+mod rosters;
+#[cfg(test)]
 mod segments;
 #[cfg(test)]
 mod side_files;
@@ -38,6 +40,8 @@ mod side_files;
 mod slow_disk;
 #[cfg(test)]
 mod starts;
+#[cfg(test)]
+mod sweep;
 
 use std::io;
 

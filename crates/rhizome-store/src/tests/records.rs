@@ -244,9 +244,9 @@ fn the_entered_blocks_are_remembered_unless_their_file_is_damaged() {
     let spans = [(9, 12), (4, 4), (1, 2)].map(|(first, last)| first.into()..=last.into());
     store.remember_entered(&spans).unwrap();
     store.remember_entered(&spans[..2]).unwrap();
-    assert_eq!(store.remembered_entered().unwrap(), spans[..2]);
+    assert_eq!(store.remembered_entered(), spans[..2]);
     disk.open("entered").unwrap().write_at(48, &[0xff]).unwrap();
-    assert_eq!(store.remembered_entered().unwrap(), []);
+    assert_eq!(store.remembered_entered(), []);
 }
 
 #[test]

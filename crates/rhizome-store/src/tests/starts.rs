@@ -2,9 +2,9 @@
 
 use rustix::io::Errno;
 
-use super::fake_disk::{Failure, FakeDisk};
+use super::fake_disk::{Failure, FakeDisk, Survivors};
 use super::{HISTORY, TestBlock, delivered, story, try_open};
-use crate::{Found, Label, Segment, Store};
+use crate::{Disk, Found, Label, Segment, Store};
 
 /// All that a node concludes from a start, but for the hints. The disk must be sound again.
 fn conclusions((store, found): (Store, Found)) -> String {
@@ -78,11 +78,54 @@ fn no_error_makes_a_start_assume_a_file() {
 
 #[test]
 fn no_error_changes_the_outcome_of_a_migration() {
-    for format in 5..Label::FORMAT {
+    for format in 1..Label::FORMAT {
         let (disk, label) = (FakeDisk::default(), Label::new([1; 32], [2; 32].into()));
         let (store, _) =
             Store::open(disk.clone(), Label { format, ..label }, HISTORY, [0; 32]).unwrap();
         TestBlock::at(1).deliver(&store).unwrap();
         assert_a_start_fails_or_concludes_alike(&disk);
+    }
+}
+
+#[test]
+fn no_power_loss_changes_the_outcome_of_a_migration() {
+    for format in 1..Label::FORMAT {
+        let (old, label) = (FakeDisk::default(), Label::new([1; 32], [2; 32].into()));
+        let (store, _) =
+            Store::open(old.clone(), Label { format, ..label }, HISTORY, [0; 32]).unwrap();
+        (1..=5).for_each(|height| TestBlock::at(height).deliver(&store).unwrap());
+        let signed = TestBlock::at(6);
+        store.sign(&signed.header, &signed.bytes).unwrap();
+        if format >= 7 {
+            store.save_epoch(b"seventh").unwrap();
+            store.remember_skips(b"proven").unwrap();
+        }
+        let case = rhizome_multicast::fixtures::conflict(1, 1, 0);
+        let lines = case.headers().each_ref().map(|header| hex::encode(header.as_bytes()));
+        old.replace("evidence/case", lines.join("\n").as_bytes()).unwrap();
+        let outcome = |disk: &FakeDisk| {
+            let opened = try_open(disk).unwrap();
+            assert_eq!(opened.0.evidence().unwrap(), std::slice::from_ref(&case));
+            for block in (3..=5).map(TestBlock::at) {
+                assert_eq!(opened.0.read_named(block.header.name()).unwrap().1, block.bytes);
+            }
+            let ledger = opened.0.ledger();
+            format!("{} {} {:?}", ledger.seq(), ledger.floor(), opened.1)
+        };
+        let (whole, expected) = (old.backup(), outcome(&old.backup()));
+        try_open(&whole).unwrap();
+        for (step, seed) in
+            (0..whole.operations()).flat_map(|at| (0..8).map(move |seed| (at, seed)))
+        {
+            let disk = old.backup();
+            // The second start loses power too.
+            for step in [step, (step + 5 * seed) % whole.operations()] {
+                disk.fail_after(step, Failure::Forever);
+                drop(try_open(&disk));
+                disk.lose_power(Survivors::Drawn(seed));
+            }
+            disk.heal();
+            assert_eq!(outcome(&disk), expected, "format {format}, step {step}, seed {seed}");
+        }
     }
 }

@@ -171,6 +171,12 @@ fn a_roster_that_was_put_outranks_the_file_until_that_is_edited() {
     assert_eq!(put(node, "", given.to_toml()).status, 200);
     node.kill();
     edit(&node.path("roster"), |bytes| bytes.truncate(bytes.len() - 1));
+    node.start();
+    assert_eq!(after_restart(node), given, "the mirror stands in");
+    node.kill();
+    for copy in ["roster", "roster.mirror"] {
+        edit(&node.path(copy), |bytes| bytes.truncate(bytes.len() - 1));
+    }
     assert_refused(&mut node.command(), "it is damaged; put the present roster in the roster file");
 }
 
