@@ -1,6 +1,6 @@
 //! What takes a node into a term that its chain has not come near, and what does not.
 
-use rhizome_mesh::{Member, Positions};
+use rhizome_mesh::{Height, Member, Positions};
 
 use crate::epochs::number;
 use crate::net::{Net, TURNS, bytes, members, roster};
@@ -119,15 +119,25 @@ fn a_successor_takes_over_early_once_the_roster_ends_the_old_term() {
     assert_eq!(net.undelivered(5, 5000..=5100), 0);
 }
 
-/// Open: see `journal/bugs/sr5-sparse-chain-stalls-at-a-change-of-key.md`.
 #[test]
-#[should_panic = "the new key confirms nothing"]
 fn a_sparse_chain_goes_on_across_a_change_of_key() {
     let mut net = running(&with_terms(&[1; 5], &[1, 20_000]), &[]);
     chain(&mut net, (2000..20_000).step_by(2000), 100, &[]);
     assert!(net.confirm(0, 18_000).is_safe());
     chain(&mut net, [20_000], 40_000, &[]);
     assert!(net.confirm(1, 20_000).is_safe(), "the new key confirms nothing");
+}
+
+#[test]
+fn a_sparse_chains_successor_erases_nothing_before_its_time() {
+    let mut net = running(&with_terms(&[1; 5], &[1, FAR]), &[]);
+    chain(&mut net, (2000..20_000).step_by(2000), 100, &[]);
+    for height in FAR..FAR + 170 {
+        net.show(1, 4, &net.dud(1, height, 0));
+        net.run(2);
+    }
+    net.run(5000);
+    assert_eq!(net.mesh(4).status().newest_known, Some(Height(18_000)));
 }
 
 /// 0.4.0 trusted a successor from the start, and so kept no record of entered heights.

@@ -120,7 +120,7 @@ fn a_new_key_confirms_blocks_under_the_leap_that_it_cures() {
 #[test]
 fn a_leap_that_the_chain_goes_on_from_is_no_gap() {
     let mut net = with_a_standby();
-    chain(&mut net, (1..=10).chain((1 << 40)..(1 << 40) + 200), 50, &[]);
+    chain(&mut net, (1..=10).chain((1 << 40)..(1 << 40) + 1100), 50, &[]);
     for node in 2..8 {
         assert!(net.nodes[node].disk.floor > 1 << 40);
         assert_eq!(net.nodes[node].disk.gaps, []);

@@ -273,48 +273,6 @@ fn no_gap_is_silent_after_a_producer_is_deleted_while_the_other_is_cut_off() {
     delete_the_other_producer(|net| net.nodes[0].side = 1, |net| net.nodes[0].side = 0);
 }
 
-/// Open: see `journal/bugs/b1-window-of-far-heights-ends-the-chain.md`.
-#[test]
-#[should_panic = "the far heights have pushed the confirmed block out"]
-fn a_whole_window_of_wrong_heights_erases_no_confirmed_block() {
-    let net = with_a_new_key_after((1 << 40)..(1 << 40) + 140);
-    let is_kept = (2..6).any(|node| net.get(node, 10) == "200");
-    assert!(is_kept, "the far heights have pushed the confirmed block out");
-}
-
-/// Open: see `journal/bugs/z4-disowned-block-keeps-the-heights-below-it.md`.
-#[test]
-#[should_panic = "the disowned block has used up the heights below it"]
-fn a_new_key_may_use_the_heights_that_a_disowned_block_skipped() {
-    let mut net = with_a_new_key_after([1_000_000]);
-    let result = crate::epochs::put(&mut net, 1, 11);
-    assert_ne!(result, Err("TooOld".into()), "the disowned block has used up the heights below it");
-    assert_eq!(result, Ok(()));
-}
-
-/// The sole producer confirms block 10, and is offered these heights. Node 1 then takes its place.
-fn with_a_new_key_after(wrong: impl IntoIterator<Item = u64>) -> Net {
-    let mut all = members(6, 2);
-    let successor = all.remove(1);
-    let mut net = Net::new(6, roster(all.clone(), Schedule::Any));
-    [0, 2, 3, 4, 5].into_iter().for_each(|node| net.start(node));
-    net.run(15_000);
-    chain(&mut net, 1..=10, 200, &[]);
-    assert!(net.confirm(0, 10).is_safe());
-    for height in wrong {
-        // A refusal would be a cure too.
-        _ = net.publish(0, height, bytes(height, 1000, 0));
-        net.run(200);
-    }
-    net.run(10_000);
-    net.stop(0);
-    all[0] = successor;
-    net.reload(&roster(all, Schedule::Any));
-    net.start(1);
-    net.run(20_000);
-    net
-}
-
 #[test]
 fn a_node_whose_host_stops_giving_positions_keeps_no_more_than_its_settings_say() {
     let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));

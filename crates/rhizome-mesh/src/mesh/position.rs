@@ -74,6 +74,9 @@ impl<B: Backend> Mesh<B> {
         out.events.extend(self.bulletins.poll_save(now).map(Event::Bulletins));
         let has_moved = table.enter(named) | table.follow_members(newest, lead);
         table.review_horizon(now);
+        while table.doubted_leap().is_some_and(|heights| self.polls.have_used(&heights)) {
+            table.dismiss_leap();
+        }
         let is_crowded = self.gate.put_off().next().is_some() && Room::of(table).is_crowded(table);
         let own = Holdings { table, gate: &self.gate };
         let held = if is_crowded { self.polls.widely_held(&own) } else { Default::default() };

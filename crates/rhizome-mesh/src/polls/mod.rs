@@ -12,6 +12,7 @@
 //! - Votes of two epochs are never counted together.
 
 mod answer;
+mod heights;
 mod holdings;
 mod lot;
 mod panel;

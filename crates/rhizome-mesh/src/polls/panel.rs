@@ -146,6 +146,11 @@ impl Panel {
         matches!(self.kind, Kind::Pins { .. })
     }
 
+    /// The set without this node.
+    pub fn others(&self) -> WitnessSet {
+        self.set.filter(|key| *key != self.me)
+    }
+
     pub fn key_of(&self, member: PeerId) -> Option<PublicKey> {
         self.members.iter().find(|&&(id, _)| id == member).map(|&(_, key)| key)
     }
@@ -207,7 +212,7 @@ impl Panel {
 
     /// Whether they are half of the others as well, whatever this node weighs.
     pub fn can_lead(&self, votes: Votes<'_>) -> bool {
-        let others = self.set.filter(|key| *key != self.me);
+        let others = self.others();
         !others.is_empty()
             && match self.kind {
                 Kind::Epoch(_) | Kind::Filed => {

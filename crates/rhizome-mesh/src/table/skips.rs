@@ -7,8 +7,8 @@
 //!
 //! Invariants:
 //! - What a node promises for a block is fixed before the host gets the block. No later roster lessens it.
-//! - The promise is the whole skip, unless a *waiver* says less. So a disk that loses [`Skips::encode`]'s bytes
-//!   refuses more receipts and reports more gaps, never fewer.
+//! - The promise is the whole skip, unless a *waiver* says less or it is [on probation](super::leaps). So a disk that
+//!   loses [`Skips::encode`]'s bytes refuses more receipts and reports more gaps, never fewer.
 //! - No wait for a proof runs out while a quorum is missing. The table [stops growing](super::Table::is_full) instead,
 //!   unless the neighbours would soon prune blocks that it lacks.
 
@@ -30,12 +30,12 @@ const WAIT_FOR_ABSENT: Duration = Duration::from_secs(30);
 const WAIT_FOR_RETURNED: Duration = Duration::from_secs(60);
 /// A quorum that is in reach has answered within this time.
 const QUORUM_WITHIN: Duration = Duration::from_secs(2);
-/// A skip of more heights may be a client's mistake. The cure is a new key, which signs under that skip.
-const LEAP: u64 = 1 << 20;
-/// So a node promises a leap only once it has delivered this many blocks above. That leaves time for two surveys
+/// A skip of more heights may be a client's mistake, even if it is no [leap](super::leaps) by the chain's other steps.
+pub(super) const LONG_SKIP: u64 = 1 << 20;
+/// So a node promises it only once it has delivered this many blocks above. That leaves time for two surveys
 /// before a window of the default size closes the skip.
-const LEAP_STANDS_AFTER: usize = 104;
-/// The most waivers and proofs that are saved. Those of the lowest blocks are left out.
+const LONG_SKIP_STANDS_AFTER: usize = 104;
+/// The most probations, waivers and proofs that are saved. Those of the lowest blocks are left out.
 const MAX_SAVED: usize = 4000;
 
 /// What the witnesses have shown of the skip below a block.
@@ -51,6 +51,8 @@ pub(crate) struct Proof {
 pub(super) struct Skips {
     /// By a block's height: what stands for the header's `previous` in this node's promise.
     waivers: BTreeMap<Height, Height>,
+    /// By a leap's height: how many bytes of blocks may follow before this node promises its skip.
+    probations: BTreeMap<Height, u64>,
     /// By a block's height. A skip that no survey has covered has none. A copied proof may have no listed block.
     proofs: BTreeMap<Height, Proof>,
     /// The newest heights that the floor has passed with a proof. A node that catches up asks about those late.
@@ -77,12 +79,14 @@ impl Skips {
     /// Reads what [`Self::encode`] wrote.
     pub fn decode(mut bytes: &[u8]) -> Skips {
         let mut skips = Skips::default();
-        while let (Ok(kind), Ok(height), Ok(previous)) =
+        while let (Ok(kind), Ok(height), Ok(value)) =
             (bytes.try_get_u8(), bytes.try_get_u64(), bytes.try_get_u64())
         {
-            let (height, previous) = (Height(height), Height(previous).min(Height(height).below()));
+            let (height, previous) = (Height(height), Height(value).min(Height(height).below()));
             if kind == 0 {
                 skips.waivers.insert(height, previous);
+            } else if kind == 2 {
+                skips.probations.insert(height, value);
             } else {
                 skips.proofs.insert(height, Proof { previous, is_final: false });
             }
@@ -90,20 +94,22 @@ impl Skips {
         skips
     }
 
-    /// Gives 0 for each waiver and 1 for each proof, followed by the block's height and by `previous`.
+    /// Gives 0 for each waiver and 1 for each proof, followed by the block's height and by `previous`. A probation has 2,
+    /// the height and its room.
     pub fn encode(&self) -> Bytes {
         let waivers = self.waivers.iter().map(|(&height, &previous)| (0, height, previous));
         let proofs = self.proofs.iter().map(|(&height, proof)| (1, height, proof.previous));
         let proofs = proofs.filter(|&(_, height, previous)| previous < height.below());
         let pruned = self.pruned.highest_first();
         let pruned = pruned.map(|skip| (1, skip.end().plus(1), skip.start().below()));
+        let others = waivers.rev().chain(proofs.rev()).chain(pruned);
+        let others = others.map(|(kind, height, previous)| (kind, height, previous.0));
+        let probations = self.probations().map(|(height, room)| (2, height, room));
         let mut bytes = Vec::new();
-        for (kind, height, previous) in
-            waivers.rev().chain(proofs.rev()).chain(pruned).take(MAX_SAVED)
-        {
+        for (kind, height, value) in probations.chain(others).take(MAX_SAVED) {
             bytes.put_u8(kind);
             bytes.put_u64(height.0);
-            bytes.put_u64(previous.0);
+            bytes.put_u64(value);
         }
         bytes.into()
     }
@@ -115,12 +121,27 @@ impl Skips {
         std::mem::replace(waiver, previous.max(*waiver)) < previous
     }
 
+    /// Promises nothing yet for the leap to a block that the host does not have. Returns whether that is news.
+    pub fn begin_probation(&mut self, height: Height, room: u64) -> bool {
+        self.probations.insert(height, room) != Some(room)
+    }
+
+    pub fn end_probation(&mut self, height: Height) {
+        self.probations.remove(&height);
+    }
+
+    /// Each leap on probation, with its room.
+    pub fn probations(&self) -> impl Iterator<Item = (Height, u64)> {
+        self.probations.iter().map(|(&height, &room)| (height, room))
+    }
+
     /// The height above which this node gives no receipt, up to a delivered block with so many `later` ones.
     pub fn promised(&self, header: &SignedHeader, later: impl Iterator) -> Height {
         let waiver = self.waivers.get(&header.height()).copied().unwrap_or(Height::ZERO);
         let (previous, below) = (header.fields().previous.max(waiver), header.height().below());
-        let may_be_cured = below > previous.plus(LEAP)
-            && later.take(LEAP_STANDS_AFTER).count() < LEAP_STANDS_AFTER;
+        let may_be_cured = self.probations.contains_key(&header.height())
+            || below > previous.plus(LONG_SKIP)
+                && later.take(LONG_SKIP_STANDS_AFTER).count() < LONG_SKIP_STANDS_AFTER;
         if may_be_cured { below } else { previous }
     }
 
@@ -207,6 +228,7 @@ impl Skips {
         let passed = self.proofs.range(..=floor.plus(1));
         self.pruned.extend(passed.map(|(height, proof)| proof.previous.plus(1)..=height.below()));
         self.waivers = self.waivers.split_off(&floor.plus(1));
+        self.probations = self.probations.split_off(&floor.plus(1));
         self.proofs = self.proofs.split_off(&floor.plus(1));
         self.surplus.drain(..self.surplus.partition_point(|&(height, _)| height <= floor));
         self.awaited.take_if(|height| height.below() <= floor);

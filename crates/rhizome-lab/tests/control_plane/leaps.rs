@@ -1,0 +1,131 @@
+//! A trusted producer signs far heights, by mistake or with a stolen key.
+
+use rhizome_mesh::{Positions, Roster, Schedule};
+
+use crate::chain;
+use crate::epochs::put;
+use crate::net::{Net, TURNS, members, roster};
+
+const FAR: u64 = 1 << 40;
+
+/// Node 0 is the sole producer, and has confirmed block 10. The roster leaves node 1 out.
+fn at_height_10() -> Net {
+    let mut all = members(6, 2);
+    all.remove(1);
+    let mut net = Net::new(6, roster(all, Schedule::Any));
+    [0, 2, 3, 4, 5].into_iter().for_each(|node| net.start(node));
+    net.run(15_000);
+    chain(&mut net, 1..=10, 200, &[]);
+    assert!(net.confirm(0, 10).is_safe());
+    net
+}
+
+fn restart(net: &mut Net, nodes: std::ops::Range<usize>) {
+    nodes.for_each(|node| net.start(node));
+    net.run(15_000);
+}
+
+/// Gives node 1 the place of node 0.
+fn assert_a_new_key_goes_on_at_11(net: &mut Net) {
+    net.run(10_000);
+    net.stop(0);
+    net.reload(&roster(members(6, 2).split_off(1), Schedule::Any));
+    net.start(1);
+    net.run(20_000);
+    assert!((2..6).all(|node| net.get(node, 10) == "200"), "the confirmed block is pruned");
+    assert_eq!(put(net, 1, 11), Ok(()));
+    chain(net, 12..=200, 50, &[]);
+    net.run(5000);
+    for node in 2..6 {
+        let disk = &net.nodes[node].disk;
+        assert_eq!((net.undelivered(node, 1..=200), disk.floor, disk.gaps.len()), (0, 72, 0));
+    }
+}
+
+#[test]
+fn a_new_key_may_use_the_heights_that_a_disowned_block_skipped() {
+    for wrong in [300, 1_000_000] {
+        let mut net = at_height_10();
+        chain(&mut net, [wrong], 200, &[]);
+        assert_a_new_key_goes_on_at_11(&mut net);
+    }
+}
+
+#[test]
+fn whole_windows_of_wrong_heights_erase_no_confirmed_block() {
+    for count in [140, 1000] {
+        let mut net = at_height_10();
+        chain(&mut net, FAR..FAR + count, 50, &[]);
+        assert_a_new_key_goes_on_at_11(&mut net);
+    }
+}
+
+#[test]
+fn a_restart_of_all_witnesses_ends_no_probation() {
+    let mut net = at_height_10();
+    chain(&mut net, 5000..5200, 50, &[]);
+    restart(&mut net, 2..6);
+    assert_a_new_key_goes_on_at_11(&mut net);
+}
+
+/// The first header of a process skips nothing.
+#[test]
+fn a_leap_that_no_header_shows_erases_nothing() {
+    let mut net = at_height_10();
+    restart(&mut net, 0..1);
+    chain(&mut net, FAR..FAR + 300, 50, &[]);
+    assert_a_new_key_goes_on_at_11(&mut net);
+}
+
+#[test]
+fn a_node_that_was_away_for_the_leap_keeps_its_heights() {
+    let mut net = at_height_10();
+    net.stop(5);
+    chain(&mut net, FAR..FAR + 400, 50, &[]);
+    net.start(5);
+    assert_a_new_key_goes_on_at_11(&mut net);
+}
+
+#[test]
+fn a_node_that_starts_empty_after_the_leap_keeps_its_heights() {
+    let mut net = at_height_10();
+    net.wipe(5);
+    chain(&mut net, FAR..FAR + 400, 50, &[]);
+    restart(&mut net, 5..6);
+    assert_a_new_key_goes_on_at_11(&mut net);
+}
+
+#[test]
+fn trusted_producers_go_on_while_one_signs_its_far_turns() {
+    let mut net = Net::new(6, roster(members(6, 2), TURNS).with_positions(Positions::Trusted));
+    net.start_all();
+    chain(&mut net, 1..=10, 100, &[]);
+    chain(&mut net, (FAR..FAR + 600).step_by(2), 50, &[]);
+    net.run(10_000);
+    assert!((0..6).all(|node| net.get(node, 10) == "200"), "the confirmed block is pruned");
+    assert_eq!(put(&mut net, 0, 11), Ok(()));
+}
+
+#[test]
+fn a_long_absence_is_no_leap() {
+    let mut net = at_height_10();
+    [4, 5].into_iter().for_each(|node| net.nodes[node].config.retain_blocks = 16);
+    restart(&mut net, 4..6);
+    net.stop(5);
+    chain(&mut net, 11..=400, 50, &[]);
+    restart(&mut net, 5..6);
+    assert_eq!(net.nodes[5].disk.floor, 384);
+}
+
+#[test]
+fn a_leap_stands_without_a_gap_once_large_blocks_have_filled_its_room() {
+    let all = members(4, 1);
+    let mut net = Net::new(4, Roster::new("control", 1500, 1000, TURNS, all).unwrap());
+    net.start_all();
+    chain(&mut net, 1..=200, 100, &[]);
+    for height in FAR..FAR + 200 {
+        chain(&mut net, [height], 100, &[]);
+        assert!(net.nodes[3].disk.blocks.len() <= 2 * net.nodes[3].config.usual_blocks_kept());
+    }
+    assert!(net.nodes.iter().all(|node| node.disk.floor > FAR && node.disk.gaps.is_empty()));
+}

@@ -1,0 +1,170 @@
+//! Steps between two blocks that are far longer than the chain's others.
+//!
+//! A trusted producer's *leap* may be meant, or be the work of a wrong client or a stolen key. Only the operator can
+//! tell, and a watermark never falls. So a leap is *on probation* for as long as the disk has room for the blocks above
+//! it: those push nothing out, and no witness promises the [skip](super::skips). A roster that disowns the leap
+//! meanwhile finds the chain's blocks and heights as they were. See `journal/leaps.md`.
+//!
+//! Invariant: a probation ends by what the log has, and by a room that was fixed before the leap was delivered. So no
+//! restart or change of settings takes a promise back.
+
+use rhizome_multicast::config::SPREADING_BLOCKS;
+use rhizome_wire::names::Height;
+use rhizome_wire::spans::Span;
+
+use super::position::MAX_STEP;
+use super::skips::LONG_SKIP;
+use super::{Entry, Table};
+
+/// A chain's *stride* is the median of this many steps.
+const STEPS: usize = 64;
+/// A leap is longer than this many strides.
+const STRIDES: u64 = 16;
+/// A probation lasts for at most this many blocks, however small. It is the same for any window, so that no node has
+/// to pass a leap before the witnesses have promised it.
+const PROBATION_BLOCKS: usize = 1024;
+/// For the same reason, a witness with a longer window gives a probation only the room of this one.
+const PROBATION_WINDOW: usize = 128;
+/// The window waits for this many blocks more than a witness does, which leaves time for a survey of the skip.
+const SURVEY_BLOCKS: usize = SPREADING_BLOCKS / 2;
+
+#[derive(Default)]
+pub(super) struct Leaps {
+    /// The heights that the lowest leap on probation has passed over.
+    pending: Option<Span>,
+    /// Below this height, what looks like a leap is only blocks that this node has missed.
+    missed_below: Height,
+}
+
+impl Table {
+    /// No block above this height pushes an older one out, since a leap on probation lies between.
+    pub fn before_leap(&self) -> Height {
+        self.leaps.pending.as_ref().map_or(Height::MAX, |passed| *passed.end())
+    }
+
+    /// The same for a block at this height, which may be beyond that leap.
+    pub(super) fn before_leap_from(&self, height: Height) -> Height {
+        if height <= self.before_leap() { self.before_leap() } else { Height::MAX }
+    }
+
+    /// Heights that have had blocks if the pending leap is only this node's absence. They leave out both ends of the
+    /// leap, where the node may have missed blocks in any case.
+    pub fn doubted_leap(&self) -> Option<Span> {
+        let passed = self.leaps.pending.as_ref()?;
+        let quarter = (passed.end().0 - passed.start().0) / 4;
+        let is_doubted = may_follow_missed(self.listed(passed.end().plus(1))?, *passed.start());
+        is_doubted.then(|| passed.start().plus(quarter)..=Height(passed.end().0 - quarter))
+    }
+
+    /// The witnesses have shown that the [doubted](Self::doubted_leap) heights had blocks.
+    pub fn dismiss_leap(&mut self) {
+        if let Some(passed) = self.leaps.pending.take() {
+            self.leaps.missed_below = passed.end().plus(1);
+        }
+        self.review_leaps();
+    }
+
+    /// How far beyond its newest block a sole producer could sign the next without a leap, by its headers.
+    pub(super) fn longest_step(&self) -> u64 {
+        let counted = self.newest_first().filter(|entry| entry.counts());
+        let headers = counted.map(|entry| entry.header.fields());
+        let later = headers.filter(|header| header.previous > Height::ZERO);
+        longest_step(later.map(|header| header.height.0 - header.previous.0)).unwrap_or(0)
+    }
+
+    /// Puts the skip from `previous` to a block on probation, if it is a leap. Returns whether that is news.
+    pub(super) fn begin_probation(&mut self, previous: Height, height: Height) -> bool {
+        let earlier = self.within(Height::ZERO..=previous).rev().map(Entry::height);
+        let room = self.room_of(self.retain.min(PROBATION_WINDOW) + SURVEY_BLOCKS);
+        self.is_leap((previous, height), earlier) && self.skips.begin_probation(height, room)
+    }
+
+    /// Ends the probations that have used up their room, and finds the lowest leap for which the window waits.
+    pub(super) fn review_leaps(&mut self) {
+        let is_over = |&(height, room): &(Height, u64)| self.has_outgrown(height, room);
+        for (height, _) in Vec::from_iter(self.skips.probations().filter(is_over)) {
+            self.skips.end_probation(height);
+            self.save_skips();
+        }
+        self.leaps.pending = self.lowest_pending_leap();
+    }
+
+    /// Whether the delivered blocks above a leap exceed its room. Once the leap is disowned, no other key adds to them.
+    fn has_outgrown(&self, leap: Height, room: u64) -> bool {
+        let keys = |entry: &Entry| (entry.header.fields().producer, entry.header.fields().signer);
+        self.listed(leap).is_some_and(|first| {
+            let later = self.within(leap..=Height::MAX).filter(|entry| {
+                entry.is_delivered && (first.is_owned() || keys(entry) == keys(first))
+            });
+            fitting(later.clone(), PROBATION_BLOCKS, room).count() < later.count()
+        })
+    }
+
+    fn lowest_pending_leap(&self) -> Option<Span> {
+        let mut earlier = self.newest_first().filter(|entry| entry.counts());
+        let room = self.room_of(self.retain + 2 * SURVEY_BLOCKS);
+        let newest = fitting(earlier.clone(), PROBATION_BLOCKS + SURVEY_BLOCKS, room);
+        let leaps = newest.filter_map(|entry| {
+            earlier.next();
+            let (height, earlier) = (entry.height(), earlier.clone().map(Entry::height));
+            let listed = earlier.clone().next();
+            let previous = listed.unwrap_or(self.floor);
+            let is_doubted = may_follow_missed(entry, previous.plus(1));
+            let is_leap = match listed {
+                Some(_) => self.is_leap((previous, height), earlier),
+                // A node with an empty disk lists the newest blocks first.
+                None => is_doubted && self.is_far((previous, height)),
+            };
+            let is_pending = is_leap && !(is_doubted && height <= self.leaps.missed_below);
+            is_pending.then(|| previous.plus(1)..=height.below())
+        });
+        leaps.last()
+    }
+
+    /// Whether a step is a trusted producer's leap, in a chain that has had these heights, highest first.
+    fn is_leap(
+        &self,
+        (previous, height): (Height, Height),
+        earlier: impl Iterator<Item = Height> + Clone,
+    ) -> bool {
+        let steps = earlier.clone().zip(earlier.clone().skip(1)).map(|(to, from)| to.0 - from.0);
+        self.is_far((previous, height))
+            && earlier.clone().next().is_some()
+            && height > previous.plus(longest_step(steps).unwrap_or(LONG_SKIP))
+    }
+
+    /// Whether it would be one in a dense chain.
+    fn is_far(&self, (previous, height): (Height, Height)) -> bool {
+        height > previous.plus(MAX_STEP.max(self.roster.reach()))
+            && self.position.rests_on_trust(height)
+    }
+
+    /// The bytes of so many of the largest blocks.
+    fn room_of(&self, blocks: usize) -> u64 {
+        blocks as u64 * self.roster.max_block_size() as u64
+    }
+}
+
+/// Whether there may have been blocks between `first` and an entry, although this node lists none.
+fn may_follow_missed(entry: &Entry, first: Height) -> bool {
+    entry.was_missed && entry.header.fields().previous >= first
+}
+
+/// The longest step that is no leap after these, the latest first.
+fn longest_step(steps: impl Iterator<Item = u64>) -> Option<u64> {
+    let mut steps = Vec::from_iter(steps.take(STEPS));
+    let middle = steps.len().checked_sub(1)? / 2;
+    Some(steps.select_nth_unstable(middle).1.saturating_mul(STRIDES))
+}
+
+/// The first of these entries, up to so many blocks and bytes.
+fn fitting<'a>(
+    entries: impl Iterator<Item = &'a Entry>,
+    blocks: usize,
+    mut bytes: u64,
+) -> impl Iterator<Item = &'a Entry> {
+    entries.take(blocks).map_while(move |entry| {
+        bytes = bytes.checked_sub(entry.header.block_len() as u64)?;
+        Some(entry)
+    })
+}
