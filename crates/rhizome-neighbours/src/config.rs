@@ -131,7 +131,8 @@ impl Config {
         let unentered = self.retain_blocks + EARLY_BLOCKS + shares;
         let is_public = self.roster.standing_of(&self.identity.key()) == Standing::Public;
         let inherited = if is_public { 2 * self.retain_blocks + EARLY_BLOCKS } else { 0 };
-        self.usual_blocks_kept() + unentered + inherited
+        let witnessed = self.retain_blocks + EARLY_BLOCKS;
+        self.usual_blocks_kept() + unentered + witnessed + inherited
     }
 
     /// The room beside a producer's window for its blocks that were never confirmed. All that it can accept during one

@@ -259,9 +259,7 @@ fn a_node_that_alone_is_given_position_0_catches_up_with_a_trusted_producer() {
     assert_eq!(lacking_at_position_0(1), 0, "it stays at its horizon");
 }
 
-/// See `journal/bugs/r02-stale-position-is-ready.md`.
 #[test]
-#[should_panic(expected = "it stays at its horizon")]
 fn so_it_does_with_several() {
     assert_eq!(lacking_at_position_0(2), 0, "it stays at its horizon");
 }

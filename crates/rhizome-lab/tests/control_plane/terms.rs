@@ -454,7 +454,7 @@ fn members_that_restart_just_after_a_skip_remember_no_block_there() {
 }
 
 /// Node 0 goes on alone at its own turns, and the hosts of these nodes name every height.
-fn without_the_second(net: &mut Net, heights: std::ops::RangeInclusive<u64>, told: &[usize]) {
+pub fn without_the_second(net: &mut Net, heights: std::ops::RangeInclusive<u64>, told: &[usize]) {
     for height in heights {
         if net.owner(height) == 0 {
             net.produce(height);
@@ -464,9 +464,7 @@ fn without_the_second(net: &mut Net, heights: std::ops::RangeInclusive<u64>, tol
     }
 }
 
-/// Open: see `journal/bugs/t17-node-never-learns-the-position.md`.
 #[test]
-#[should_panic(expected = "it stays behind")]
 fn one_of_two_producers_catches_up_although_only_the_other_names_the_heights() {
     let mut net = start_without(&members(8, 2), 0..0);
     net.tell(0..8, 0);
@@ -569,9 +567,7 @@ fn a_standby_that_signs_nothing_costs_a_node_with_a_long_window_no_denial() {
     assert_eq!(net.request(7, 2), "404");
 }
 
-/// Open: see `journal/bugs/t17-node-never-learns-the-position.md`.
 #[test]
-#[should_panic(expected = "it stays behind")]
 fn a_follower_crosses_the_last_turns_of_a_producer_that_died_before_it_retired() {
     let mut all = members(7, 2);
     all[1].last_height = Some(60);
@@ -584,6 +580,8 @@ fn a_follower_crosses_the_last_turns_of_a_producer_that_died_before_it_retired()
     net.stop(1);
     without_the_second(&mut net, 21..=130, &[0, 2, 3, 4, 5, 6]);
     assert!(net.run_until(20_000, |net| net.undelivered(7, [130]) == 0), "it stays behind");
+    without_the_second(&mut net, 131..=800, &[0, 2, 3, 4, 5, 6]);
+    assert!(net.run_until(20_000, |net| net.undelivered(7, 673..=800) == 0), "it stops again");
 }
 
 /// Together they are more than one lot has seats for. The successors' nodes are not up yet.

@@ -12,7 +12,6 @@ use rhizome_wire::names::Height;
 
 use super::Mesh;
 use crate::judge::Judge;
-use crate::polls::Holdings;
 use crate::table::retention::Room;
 
 impl<B: Backend> Mesh<B> {
@@ -77,11 +76,11 @@ impl<B: Backend> Mesh<B> {
         while table.doubted_leap().is_some_and(|heights| self.polls.have_used(&heights)) {
             table.dismiss_leap();
         }
-        let is_crowded = self.gate.put_off().next().is_some() && Room::of(table).is_crowded(table);
-        let own = Holdings { table, gate: &self.gate };
-        let held = if is_crowded { self.polls.widely_held(&own) } else { Default::default() };
-        let has_more_places = !held.is_subset(&table.widely_held);
-        table.widely_held = held;
+        let is_waiting = self.gate.put_off().next().is_some();
+        let needs_word =
+            newest > table.position().limit() || is_waiting && Room::of(table).is_short(table);
+        let witnessed = needs_word.then(|| self.polls.witnessed(newest, table));
+        let has_more_places = table.follow_witnesses(witnessed.unwrap_or_default()) && is_waiting;
         if self.gate.show_inherited(table) || has_moved || has_more_places {
             self.reconsider_headers(now);
         }

@@ -1,11 +1,48 @@
 //! What the answers to polls show of where the chain has been, to a node whose own position does not.
 
-use rhizome_wire::spans::Span;
+use rhizome_wire::names::Height;
+use rhizome_wire::spans::{self, Span};
 
 use super::Polls;
 use super::answer::Answer;
+use crate::table::{Table, Witnessed};
 
 impl Polls {
+    /// What the node may take on the word of those whom it polls. Most of those have reached [`newest`](Self::newest).
+    pub fn witnessed(&self, newest: Height, table: &Table) -> Witnessed {
+        let (read, highest) = (&self.witnesses, newest.max(table.position().limit()));
+        let lists =
+            read.answers().map(|(key, answer)| (key, answer.held.iter().cloned().collect()));
+        let held = spans::exactly_listed_by(&Vec::from_iter(lists), |holds| {
+            read.panel.set.is_over_a_third(holds) || read.panel.can_lead(holds)
+        });
+        let heights =
+            held.into_iter().flat_map(|span| span.start().0..=span.end().0.min(highest.0));
+        let window = heights.rev().map(Height).take(table.retain());
+        let heights = window.take_while(|&height| height > table.floor()).collect();
+        Witnessed { heights, newest, floor: self.floor(table) }
+    }
+
+    /// The height up to which most of them list no block any more, or 0.
+    ///
+    /// No single peer may have a node prune. So pins count only within a term whose sole producer the roster trusts, and
+    /// one pin only if that producer is none of them.
+    fn floor(&self, table: &Table) -> Height {
+        let (read, near) = (&self.witnesses, table.position().end_of_near_terms());
+        let floor_of =
+            |fewest| read.highest(|answer| Some(answer.floor), (fewest, near), &self.asker);
+        if !self.is_second_hand() {
+            return floor_of(2);
+        }
+        let is_backed = |&(fewest, floor): &(usize, Height)| {
+            let producer = table.roster().sole_producer(floor.0);
+            table.position().rests_on_trust(floor)
+                && producer.is_some_and(|key| fewest > 1 || !read.panel.set.contains(&key))
+        };
+        let mut floors = [1, 2].into_iter().map(|fewest| (fewest, floor_of(fewest)));
+        floors.find(is_backed).map_or(Height::ZERO, |(_, floor)| floor)
+    }
+
     /// Whether the answers show that these heights have had blocks, or that all blocks are above them.
     pub fn have_used(&self, heights: &Span) -> bool {
         let meets = |span: &Span| span.start() <= heights.end() && heights.start() <= span.end();

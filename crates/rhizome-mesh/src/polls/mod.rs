@@ -517,11 +517,6 @@ impl Polls {
         self.witnesses.excuse(member, name, until);
     }
 
-    /// See [`Read::widely_held`].
-    pub fn widely_held(&self, own: &Holdings<'_>) -> BTreeSet<Height> {
-        self.witnesses.widely_held(own)
-    }
-
     /// See [`Read::needed`].
     pub fn needed(&self, own: &Holdings<'_>) -> BTreeSet<Height> {
         self.witnesses.needed(own)

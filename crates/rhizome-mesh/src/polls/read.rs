@@ -197,17 +197,6 @@ impl Read {
         self.voters.values().flat_map(|voter| voter.needed(own)).collect()
     }
 
-    /// The newest of the heights that enough members hold to [lead](Panel::can_lead) this node.
-    pub fn widely_held(&self, own: &Holdings<'_>) -> BTreeSet<Height> {
-        let held = |voter: &Voter| Some(Spans::from_iter(voter.latest.as_ref()?.held.clone()));
-        let lists = Vec::from_iter(
-            self.voters.iter().filter_map(|(key, voter)| Some((*key, held(voter)?))),
-        );
-        let mut spans = spans::exactly_listed_by(&lists, |holds| self.panel.can_lead(holds));
-        spans.reverse();
-        own.newest(&spans).collect()
-    }
-
     /// On whose word this node is up to date as of `since`, if it is.
     pub fn word_since(&self, since: Time, asker: &Asker) -> Option<Word> {
         if since > self.ended_at {
@@ -313,8 +302,17 @@ impl Read {
     /// The highest height at or above which enough members hold a block, and at least so many, or 0. Members of any
     /// epoch count, since the node may need their word to catch up on that epoch. It takes more of them beyond the `near` terms.
     pub fn newest(&self, fewest: usize, near: Height, asker: &Asker) -> Height {
-        let newest =
-            |key: &PublicKey| Some(*self.voters.get(key)?.latest.as_ref()?.held.first()?.end());
+        self.highest(|answer| Some(*answer.held.first()?.end()), (fewest, near), asker)
+    }
+
+    /// The same for any height that an answer has `reached`.
+    pub fn highest(
+        &self,
+        reached: fn(&Answer) -> Option<Height>,
+        (fewest, near): (usize, Height),
+        asker: &Asker,
+    ) -> Height {
+        let newest = |key: &PublicKey| reached(self.voters.get(key)?.latest.as_ref()?);
         let mut heights = Vec::from_iter(self.voters.keys().filter_map(newest));
         heights.sort_unstable_by_key(|&height| Reverse(height));
         let Some(&highest) = heights.get(fewest - 1) else { return Height::ZERO };
