@@ -143,6 +143,8 @@ pub struct Recovered {
     pub lost_inherited: Vec<BlockName>,
     /// The blocks of [`Event::Rival`] that are kept.
     pub rivals: Vec<BlockName>,
+    /// The lowest height at which a block was ever delivered, even if it has been pruned.
+    pub lowest: Option<Height>,
     /// The last [`Event::Released`].
     pub released: Height,
     /// The host releases each of this node's own blocks, so the node prunes none before that.

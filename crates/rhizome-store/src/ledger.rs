@@ -156,6 +156,7 @@ impl Ledger {
             lost_inherited: found.lost_inherited,
             rivals: self.rivals.keys().copied().collect(),
             floor: Height(self.floor()),
+            lowest: self.lowest.map(|(height, _)| Height(height)),
             unfinished: unfinished
                 .filter_map(|(file, bytes)| Some((parse(&file)?, bytes)))
                 .collect(),

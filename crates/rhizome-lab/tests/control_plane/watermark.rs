@@ -184,9 +184,7 @@ fn gaps_begin_at_the_height_at_which_the_roster_says_that_the_chain_does() {
     assert_eq!([2, 3].map(|node| net.nodes[node].disk.gaps.clone()), [vec![], vec![(4, 15)]]);
 }
 
-/// Open: see `journal/bugs/b29-first-height-hides-confirmed-blocks.md`.
 #[test]
-#[should_panic(expected = "confirmed blocks have neither a delivery nor a gap")]
 fn an_empty_node_reports_the_pruned_blocks_below_its_rosters_first_height_as_a_gap() {
     let reports_the_gap = |first| {
         let mut net = Net::new(7, staked(7, 2..6));

@@ -136,13 +136,6 @@ impl<B: Backend> Mesh<B> {
         self.polls.given_up()
     }
 
-    /// Takes the witnesses' word over the roster's for where the chain begins.
-    pub(super) fn review_first_height(&mut self) {
-        if let Some(lowest) = self.polls.lowest_held_below(self.table.first_height()) {
-            self.table.lowest_witnessed = lowest;
-        }
-    }
-
     /// Bans the members that are cut off, and counts the blocks that the roster disowns.
     pub(super) fn apply_roster(&mut self, now: Time) -> usize {
         for peer in self.multicast.around.scores.cut_off_members(&self.multicast.config.roster) {

@@ -73,6 +73,9 @@ impl<B: Backend> Mesh<B> {
         out.events.extend(self.bulletins.poll_save(now).map(Event::Bulletins));
         let has_moved = table.enter(named) | table.follow_members(newest, lead);
         table.review_horizon(now);
+        if let Some(lowest) = self.polls.lowest_used_below(table.first_height()) {
+            table.lowest_witnessed = lowest;
+        }
         while table.doubted_leap().is_some_and(|heights| self.polls.have_used(&heights)) {
             table.dismiss_leap();
         }

@@ -128,7 +128,6 @@ impl<B: Backend> Mesh<B> {
             self.epochs.office(),
             &own,
         );
-        self.review_first_height();
         if self.polls.is_unanswered(now) {
             self.epochs.call_roll(now);
         }

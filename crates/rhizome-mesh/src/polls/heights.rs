@@ -54,6 +54,18 @@ impl Polls {
         })
     }
 
+    /// The lowest height under `first` at or below which enough members have had a block.
+    pub fn lowest_used_below(&self, first: Height) -> Option<Height> {
+        // Above its floor, a member also lists the heights that it has merely closed.
+        let lowest = |answer: &Answer| {
+            let pruned = answer.used.last().filter(|span| *span.start() <= answer.floor);
+            pruned.or(answer.held.last()).map_or(Height::MAX, |span| *span.start())
+        };
+        let said = self.witnesses.answers().map(|(_, answer)| lowest(answer));
+        said.filter(|&height| height < first && self.is_attested(|answer| lowest(answer) <= height))
+            .min()
+    }
+
     /// Whether the answers of a third of the weight pass a test, or else those of a quorum of the others, if there are any.
     fn is_attested(&self, test: impl Fn(&Answer) -> bool) -> bool {
         let passing = self.witnesses.answers().filter(|(_, answer)| test(answer));

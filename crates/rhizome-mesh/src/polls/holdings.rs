@@ -12,7 +12,7 @@ use crate::table::{Entry, Role, Table};
 pub(crate) struct Listing {
     /// See [`Table::held_heights`].
     pub held: Vec<Span>,
-    /// It cannot supply these.
+    /// It cannot supply these. They include its lowest block ever, which refutes a higher `first_height`.
     pub used: Vec<Span>,
     /// The oldest of the heights that an asker needs in order to be ready.
     pub oldest: Height,
@@ -30,7 +30,7 @@ impl Listing {
                 table.is_own(&entry.header) && (entry.role != Role::Wanted || entry.is_recovered);
             (entry.is_delivered || was_signed) && !is_held(entry)
         });
-        let used = spans::of_heights(used.map(Entry::height));
+        let used = spans::of_heights(used.map(Entry::height).chain(table.lowest_pruned()));
         let held = spans::of_heights(held.into_iter());
         Listing { held, used, oldest }
     }

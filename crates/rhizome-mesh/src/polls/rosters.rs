@@ -22,15 +22,6 @@ impl Polls {
         })
     }
 
-    /// The lowest height under `first` at which a third of the weight hold a block.
-    pub fn lowest_held_below(&self, first: Height) -> Option<Height> {
-        let is_below =
-            |answer: &Answer| answer.held.last().is_some_and(|span| *span.start() < first);
-        self.witnesses.answers().find(|(_, answer)| is_below(answer))?;
-        let lowest = *self.listed_by_a_third(held).highest_first().last()?.start();
-        (lowest < first).then_some(lowest)
-    }
-
     /// Ends the defence of the blocks that are pruned or given up, and of those that no quorum has.
     pub(super) fn review_defended(&mut self, floor: Height) {
         if self.defended.is_empty() {

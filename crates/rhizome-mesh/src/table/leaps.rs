@@ -112,8 +112,12 @@ impl Table {
             let is_doubted = may_follow_missed(entry, previous.plus(1));
             let is_leap = match listed {
                 Some(_) => self.is_leap((previous, height), earlier),
-                // A node with an empty disk lists the newest blocks first.
-                None => is_doubted && self.is_far((previous, height)),
+                // A node with an empty disk lists the newest blocks first. Nor can it check the roster's `first_height`.
+                None => {
+                    is_doubted
+                        && (self.is_far((previous, height))
+                            || previous < self.first_height().below())
+                }
             };
             let is_pending = is_leap && !(is_doubted && height <= self.leaps.missed_below);
             is_pending.then(|| previous.plus(1)..=height.below())
