@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use rhizome_link::{Offer, PeerId};
 use rhizome_overlay::{
-    Identity, MAX_NEIGHBOURS, MemberAddress, OverlayTuning, Pin, PublicKey, Roster, Standing,
-    SuccessionError,
+    Identity, MAX_NEIGHBOURS, MemberAddress, NoSchedule, OverlayTuning, Pin, PublicKey, Roster,
+    Standing, SuccessionError,
 };
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +67,9 @@ pub enum ConfigError {
     /// A setting that must be positive is not.
     #[error("{0} must be at least 1")]
     Zero(&'static str),
+    /// The roster does not say which producer may sign a height.
+    #[error(transparent)]
+    NoSchedule(#[from] NoSchedule),
     /// A new roster cannot follow the one in force.
     #[error(transparent)]
     Succession(#[from] SuccessionError),
@@ -200,6 +203,7 @@ impl Config {
     /// Checks the settings, and has the roster give an id to each follower among this node and its
     /// pins. Returns this node's.
     pub fn validate(&mut self) -> Result<PeerId, ConfigError> {
+        self.roster.check_schedule()?;
         let own = self.identity.key();
         let mut keys = BTreeMap::from([(own, self.identity.link_key())]);
         for &Pin { key, link_key, .. } in &self.pins {

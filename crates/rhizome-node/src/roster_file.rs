@@ -31,7 +31,7 @@ impl RosterFiles {
         let (bytes, given_path) = (self.bytes()?, self.data_dir.join(GivenRoster::FILE));
         match GivenRoster::read(&Directory::unlocked(&self.data_dir)) {
             Ok(Some(given)) if given.replaces.is_of(&bytes) => {
-                Ok((parse(&given_path, given.text.as_bytes())?, RosterSource::Client))
+                Ok((parse_given(&given_path, &given.text)?, RosterSource::Client))
             }
             Ok(Some(_)) => Ok((parse(&self.file, &bytes)?, RosterSource::EditedFile)),
             Ok(None) => Ok((parse(&self.file, &bytes)?, RosterSource::Operator)),
@@ -67,9 +67,41 @@ fn parse(path: &Path, bytes: &[u8]) -> Result<Roster, ConfigError> {
     Roster::from_bytes(bytes).map_err(|error| ConfigError::Roster(path.into(), error))
 }
 
+/// Up to format 9, a given roster could leave out its `schedule`, which meant "any". Its full text has that line.
+fn parse_given(path: &Path, text: &str) -> Result<Roster, ConfigError> {
+    let roster = parse(path, text.as_bytes())?;
+    if roster.check_schedule().is_ok() {
+        Ok(roster)
+    } else {
+        parse(path, roster.to_toml().as_bytes())
+    }
+}
+
 /// The edited file may come into force only after this. Otherwise undoing the edit would bring the given roster back.
 pub(crate) fn forget_given_roster(store: &Store) -> Result<(), SaveError> {
     GivenRoster::remove(store.disk())?;
     tracing::warn!("the roster file has been edited, so it replaces the roster that a client gave");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use rhizome_mesh::{Identity, Member, Schedule};
+
+    use super::*;
+
+    #[test]
+    fn a_saved_roster_without_a_schedule_keeps_its_meaning() {
+        let producer = |id: u8| {
+            let address = SocketAddr::from(([127, 0, 0, id], 1));
+            Member::producer(&Identity::from_secret([id; 32]), address, 1500).unwrap()
+        };
+        let roster =
+            Roster::new("test", 1500, 1, Schedule::Any, [1, 2].map(producer).into()).unwrap();
+        let text = roster.to_toml().replace("schedule = \"any\"\n", "");
+        assert!(Roster::parse(&text).unwrap().check_schedule().is_err());
+        assert_eq!(parse_given(Path::new("roster"), &text).unwrap(), roster);
+    }
 }

@@ -20,7 +20,7 @@ pub use overlay::{
 };
 pub use roster::{
     AddressError, ChangeKind, Committee, Digest, Edit, Genesis, Keepers, Member, MemberAddress,
-    MemberChange, MemberFault, MemberName, NameError, Place, Positions, Roster, RosterError,
-    Schedule, SignerKey, SlotClock, Stakes, Standing, SuccessionError, Terms, Votes,
+    MemberChange, MemberFault, MemberName, NameError, NoSchedule, Place, Positions, Roster,
+    RosterError, Schedule, SignerKey, SlotClock, Stakes, Standing, SuccessionError, Terms, Votes,
     WithoutPosition, WitnessSet,
 };

@@ -4,6 +4,7 @@ use std::{fmt, sync::Arc};
 
 use serde::Deserialize;
 
+use super::Roster;
 use crate::names::PublicKey;
 
 /// Which producer may sign which height.
@@ -20,7 +21,22 @@ pub enum Schedule {
     },
 }
 
-/// See [`Roster::with_schedule`](super::Roster::with_schedule).
+/// Several producers are in office at once, and nothing says which of them may sign a height.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "several producers are in office at once, so the roster needs `schedule = {{ turns = {{ length = 1 }} }}` at its top, or `schedule = \"any\"`, which lets each take the others' heights; a chain that has run without the line needs \"any\""
+)]
+pub struct NoSchedule;
+
+impl Roster {
+    /// Checks that the roster says who may sign each height. No node runs with one that does not. Parsing leaves this
+    /// open, since [`Self::with_schedule`] may follow.
+    pub fn check_schedule(&self) -> Result<(), NoSchedule> {
+        if self.lacks_schedule && self.own_schedule.is_none() { Err(NoSchedule) } else { Ok(()) }
+    }
+}
+
+/// See [`Roster::with_schedule`].
 #[derive(Clone)]
 pub(super) struct OwnSchedule(pub Arc<dyn Fn(u64) -> Option<PublicKey> + Send + Sync>);
 

@@ -116,3 +116,32 @@ fn a_strangers_entry_cannot_steer_the_terminal() {
         assert!(said.contains("is no entry") && is_plain, "{said:?}");
     }
 }
+
+#[test]
+fn producers_whose_terms_overlap_need_a_schedule() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, path) = (dir.path(), dir.path().join("net/roster.toml"));
+    fs::write(dir.join("hosts"), "127.0.0.1:1\n127.0.0.1:2\n").unwrap();
+    assert!(run(dir, "init --dir net --addresses hosts").status.success());
+    let text = fs::read_to_string(&path).unwrap();
+    let silent: String =
+        text.split_inclusive('\n').filter(|line| !line.starts_with("schedule")).collect();
+    let entry = run(dir, "keygen --out key --address 127.0.0.1:3 --producer").stdout;
+    let entry = String::from_utf8(entry).unwrap();
+    fs::write(dir.join("entry"), &entry).unwrap();
+    let is_refused = |roster: &str, line: &str| {
+        fs::write(&path, roster).unwrap();
+        let output = run(dir, line);
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert_eq!(output.status.success(), !said.contains("needs `schedule"), "{said}");
+        !output.status.success()
+    };
+    let (check, both) =
+        ("config check --config net/node-0/rhizome.toml", format!("{silent}\n{entry}"));
+    assert!(!is_refused(&silent, check));
+    assert!(is_refused(&silent, "roster admit --roster net/roster.toml entry"));
+    assert!(is_refused(&both, check));
+    assert!(is_refused(&both, "run --config net/node-0/rhizome.toml"));
+    assert!(!is_refused(&format!("schedule = \"any\"\n{both}"), check));
+    assert_eq!(Roster::parse(&both).unwrap().with_schedule(|_| None).check_schedule(), Ok(()));
+}

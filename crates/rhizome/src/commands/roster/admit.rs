@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, anyhow};
-use rhizome_mesh::{Member, Roster};
+use rhizome_mesh::Member;
 use serde::Deserialize;
 
+use super::file::parse_edited;
 use crate::output::stdout;
 
 /// Add entries to a roster file, each with a new random salt.
@@ -49,7 +50,7 @@ pub fn run(Args { roster: path, stake, entries }: Args) -> anyhow::Result<ExitCo
         }));
     }
     let added: String = newcomers.iter().map(|entry| format!("\n{}", entry.to_toml())).collect();
-    let roster = Roster::parse(&(read(&path)? + &added))
+    let roster = parse_edited(&(read(&path)? + &added))
         .with_context(|| format!("{} is unchanged, as it would not be valid", path.display()))?;
     append(&path, &added).with_context(|| format!("cannot write {}", path.display()))?;
     for entry in &newcomers {

@@ -46,11 +46,18 @@ impl RosterFile {
     /// Writes the edited document if that is a valid roster, and prints its digest.
     pub fn save(self) -> anyhow::Result<()> {
         let (name, text) = (self.path.display(), self.document.to_string());
-        let roster = Roster::parse(&text)
+        let roster = parse_edited(&text)
             .with_context(|| format!("{name} is unchanged, as it would not be valid"))?;
         replace(&self.path, &text).with_context(|| format!("cannot write {name}"))?;
         Ok(writeln!(stdout(), "roster {}: {} members", roster.digest(), roster.len())?)
     }
+}
+
+/// Reads a text that is about to be written, which nodes must be able to run with.
+pub fn parse_edited(text: &str) -> anyhow::Result<Roster> {
+    let roster = Roster::parse(text)?;
+    roster.check_schedule()?;
+    Ok(roster)
 }
 
 /// Sets a value, and keeps the comments around an old one.
