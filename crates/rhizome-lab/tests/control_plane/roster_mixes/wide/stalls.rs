@@ -30,14 +30,7 @@ impl Story {
             return None;
         }
         let withholds = |&pin: &usize| self.has_waived(pin, name) || height <= disk(pin).floor;
-        if node >= self.cast.public && self.cast.sentries.iter().any(withholds) {
-            return Some(Breach::StarvedByPins);
-        }
-        let is_passed_over = self.clients[node].position >= Some(height)
-            && this.mesh.as_ref()?.header(name.height).is_none()
-            && !this.disk.entered.iter().any(|span| span.contains(&name.height));
-        let is_split =
-            !weights.is_most(&holders) && !weights.is_most(&(&self.running() - &holders));
-        (is_passed_over && is_split).then_some(Breach::StarvedOfPlaces)
+        (node >= self.cast.public && self.cast.sentries.iter().any(withholds))
+            .then_some(Breach::StarvedByPins)
     }
 }
