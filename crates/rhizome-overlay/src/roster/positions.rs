@@ -98,17 +98,22 @@ impl Keepers {
     pub(super) fn among(producers: &[&Member]) -> Keepers {
         let mut producers = producers.to_vec();
         producers.sort_unstable_by_key(|member| member.key);
-        // Every key goes into the seed, so that no member can search for a key that wins a seat.
+        // Every key goes into the seed, so that no member can search for a key that wins a seat. So does every salt,
+        // which is drawn later, or whoever adds the last key could.
         let mut hasher = blake3::Hasher::new_derive_key("rhizome 1 keepers");
         for member in &producers {
             hasher.update(&member.key.0);
+            if member.salt != Member::NO_SALT {
+                hasher.update(&member.salt);
+            }
         }
         let seed: [u8; 32] = hasher.finalize().into();
         let lot = Lot::new(seed, &producers);
         let seats = lot.tickets(&producers);
         producers.sort_by_cached_key(|member| lot.place(member, 0));
         // Both stay in the order of the lot, so that a committee favours neither kind.
-        let ((seated, unseated), (seats, _)) = (Self::first(producers), Self::first(seats));
+        let ((mut seated, mut unseated), (seats, _)) = (Self::first(producers), Self::first(seats));
+        Self::seat_outnumbered(&mut seated, &mut unseated, &seats);
         let keys = sorted_keys(seated.iter());
 
         let edges = seated.iter().map(|member| member.term());
@@ -148,6 +153,26 @@ impl Keepers {
             *count += 1;
             *count <= Self::SEATS
         })
+    }
+
+    /// Seats all producers of a term that the lot has left with too few `seats`, as far as either kind has spare ones. The
+    /// latest terms go first, since earlier ones may be over. A term is seated whole, so nobody gains a say by choosing one.
+    fn seat_outnumbered<'a>(
+        seated: &mut Vec<&'a Member>,
+        unseated: &mut Vec<&'a Member>,
+        seats: &[&Member],
+    ) {
+        let ends = BTreeSet::from_iter(unseated.iter().filter_map(|member| member.last_height));
+        for end in ends.into_iter().rev().take(Self::SEATS) {
+            let serves = |member: &Member| member.is_in_office(end);
+            let serving =
+                |members: &[&Member]| members.iter().filter(|member| serves(member)).count();
+            // With a third of these down, the others are no majority of a full lot.
+            let is_outnumbered = serving(seats) <= Self::SEATS * 3 / 4;
+            if is_outnumbered && seated.len() + serving(unseated) <= Self::MAX {
+                seated.extend(unseated.extract_if(.., |member| serves(member)));
+            }
+        }
     }
 
     /// The keepers' keys, in ascending order.
