@@ -61,6 +61,26 @@ fn whole_windows_of_wrong_heights_erase_no_confirmed_block() {
 }
 
 #[test]
+fn nor_do_they_if_the_hosts_have_given_a_wrong_position_too() {
+    let mut net = at_height_10();
+    net.tell(0..6, 10);
+    net.tell(0..6, FAR);
+    chain(&mut net, FAR..FAR + 300, 50, &[0, 2, 3, 4, 5]);
+    restart(&mut net, 2..6);
+    net.tell(2..6, 200);
+    assert_a_new_key_goes_on_at_11(&mut net);
+}
+
+/// Open: see `journal/bugs/b1-window-of-far-heights-ends-the-chain.md`.
+#[test]
+#[should_panic = "the confirmed block is pruned"]
+fn nor_does_any_number_of_them() {
+    let mut net = at_height_10();
+    chain(&mut net, FAR..FAR + 1100, 50, &[]);
+    assert_a_new_key_goes_on_at_11(&mut net);
+}
+
+#[test]
 fn a_restart_of_all_witnesses_ends_no_probation() {
     let mut net = at_height_10();
     chain(&mut net, 5000..5200, 50, &[]);
