@@ -72,10 +72,10 @@ fn a_producer_does_not_erase_the_follower_whose_only_pin_it_is() {
     net.start_all();
     net.tell(0..6, 0);
     chain(&mut net, 1..=20, 100, &range(0..6));
-    for height in 5000..5600 {
+    for height in 5000..6200 {
         net.tell([0], height);
         _ = net.publish(0, height, bytes(height, 1000, 0));
-        net.run(200);
+        net.run(60);
     }
     assert!(net.nodes[0].disk.floor > 5000);
     assert_eq!(net.nodes[6].disk.floor, 0);

@@ -66,13 +66,14 @@ impl Polls {
             .min()
     }
 
-    /// Whether the answers of a third of the weight pass a test, or else those of a quorum of the others, if there are any.
+    /// Whether the answers of a third of the weight pass a test, or else those of a quorum of the others. The only
+    /// witness has nobody to ask.
     fn is_attested(&self, test: impl Fn(&Answer) -> bool) -> bool {
         let passing = self.witnesses.answers().filter(|(_, answer)| test(answer));
         let (passing, panel) = (Vec::from_iter(passing.map(|(key, _)| key)), &self.witnesses.panel);
         let others = panel.others();
         panel.set.is_third(|key| passing.contains(key))
-            || others.is_empty()
+            || others.is_empty() && !panel.set.is_empty()
             || others.is_quorum(|key| passing.contains(key))
     }
 }

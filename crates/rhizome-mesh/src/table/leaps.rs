@@ -79,6 +79,11 @@ impl Table {
         self.is_leap((previous, height), earlier) && self.skips.begin_probation(height, room)
     }
 
+    /// Whether neither this node nor, presumably, any witness has promised the skip below a block yet.
+    pub(super) fn is_on_probation(&self, height: Height) -> bool {
+        height > self.before_leap() && self.skips.probations().any(|(leap, _)| leap == height)
+    }
+
     /// Ends the probations that have used up their room, and finds the lowest leap for which the window waits.
     pub(super) fn review_leaps(&mut self) {
         let is_over = |&(height, room): &(Height, u64)| self.has_outgrown(height, room);
