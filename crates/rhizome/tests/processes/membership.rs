@@ -425,6 +425,24 @@ fn a_new_key_is_refused_the_heights_that_the_old_one_used_up() {
     assert_eq!(network.nodes[1].put(2, b"another block").status, 409, "it signed height 2");
 }
 
+#[test]
+fn a_new_key_gets_the_heights_back_that_a_stolen_one_has_leapt_over() {
+    let (mut network, members) = laid_out(5, |layout| {
+        layout.nodes[1].producer = true;
+        layout.nodes.iter_mut().for_each(|node| node.settings.retain_blocks = Some(8));
+    });
+    let [old, new] = [0, 1].map(|key| roster(Schedule::Any, &members, &[key, 2, 3, 4]));
+    [0, 2, 3, 4].into_iter().for_each(|index| start_with(&mut network.nodes[index], &old));
+    network.spread(1..=3);
+    network.spread(1_000_000..=1_000_050);
+    network.nodes[0].kill();
+    network.nodes[2..].iter().for_each(|node| drop(reload_disowning(node, &new)));
+    start_with(&mut network.nodes[1], &new);
+    network.nodes[1..].iter().for_each(Node::await_ready);
+    assert_eq!(network.nodes[1].publish(4, &block(4)).status, 201);
+    network.nodes[2..].iter().for_each(|node| assert_eq!(node.block(3).status, 200));
+}
+
 /// The roster file is a pipe at first, which holds the start up while the signal is sent.
 #[test]
 fn a_sighup_while_the_start_reads_the_roster_is_a_reload_after_it() {
