@@ -103,6 +103,8 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 |---|---|---|
 | [Storage](storage.md) | partly superseded | [the position](position.md), [the watermark](watermark.md) |
 | [The watermark](watermark.md) | current | |
+| [Leaps on probation](leaps.md) | current | |
+| [Blocks on the witnesses' word](witnessed.md) | current | |
 | [Receipts](receipts.md) | partly superseded | [epochs](epochs.md) |
 | [Epochs](epochs.md) | partly superseded | [what a witness holds](custody.md) |
 | [What a witness holds](custody.md) | current | |

@@ -11,8 +11,10 @@ These are the open and partly fixed bugs, worst first.
 | What you see | What to do |
 |---|---|
 | With a window of 256 or more, [a follower that was away for most of it](st2-returning-follower-loses-blocks.md) gets a `gap` for scattered blocks. | Make `retain_blocks` twice the longest absence, at the pins too. |
-| If a trusted producer [signs a whole window of wrong, far heights](b1-window-of-far-heights-ends-the-chain.md), nodes without a position prune the confirmed blocks, and no key can go on at the true height. | Set `positions = "given"`, or a clock. |
-| A sole producer's block that skips up to 2^20 heights [uses them up, even once it is disowned](z4-disowned-block-keeps-the-heights-below-it.md). | Go on above that block. `positions = "given"` prevents it. |
+| If a trusted producer [signs over 1,024 wrong, far heights](b1-window-of-far-heights-ends-the-chain.md), or 144 with the largest blocks, nodes without a position prune the confirmed blocks, and no key can go on at the true height. | Disown the key before then, or set `positions = "given"` or a clock. |
+| With a clock, or at most 64 rounds to a height, a hostile producer's [blocks at rounds that never began](b3-unused-rounds-count.md) push confirmed ones out early. | Supply a judge. |
+| Nodes prune their window for far blocks if [their host goes on from a wrong position](b2-far-position-removes-the-guard.md), or if they have none and [over a third of the producers lie](b4-keepers-lead-nodes-astray.md). | Restart nodes that were given a wrong position. Give the true one to every node that matters. |
+| Heights at which a removed producer [has had blocks delivered early](b67-early-blocks-use-up-heights.md) stay used up. | Skip them, and keep the horizon short. |
 | On a fast chain, a node that is short of CPU reports gaps [after a pause](cp3-links-time-out-in-own-socket.md), or [as a follower with an empty disk](cp4-starved-follower-gives-up-blocks.md). | Give it more CPU, and raise `retain_blocks`. |
 | If all nodes restart without a producer's entry, [its confirmed blocks can become gaps](sr1-objection-ends-without-consent.md) at nodes that were away. | Run `rhizome config check` before each restart. |
 | After a dispute, [backups that are restored in turn can lose the confirmed block, or confirm its rival](wt1-restored-witnesses-vouch-for-the-loser.md), if a witness is out of reach each time. | Restore only while all others are in reach, or start with an empty disk. |
@@ -30,7 +32,6 @@ These are the open and partly fixed bugs, worst first.
 | A producer that has no record of a 201 [answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) after a refounding, a dispute or a lie in a handover. | Fetch the block by hash before you believe a 409. |
 | Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
 | [A client that is given only an address believes whoever listens there](tk3b-client-without-a-token-believes-a-stranger.md), even its 201. | Give clients `--config` or the token's file. |
-| An empty node [reports no gap below a wrong `first_height`](b29-first-height-hides-confirmed-blocks.md) once the witnesses have pruned those blocks. | Never set it above the chain's first block. |
 | A handover while a witness is down can give [a block beyond the horizon a 409](handover-shuts-an-early-block.md). | Give the position before you publish. |
 | Heights that a sole producer [skips across its restart or a cut](b17-skip-across-a-restart-is-a-gap.md) are a `gap`. | Ask your consensus whether they had blocks. |
 | A `Transport` that keeps 32 rivals [may be ready without a block that it has fetched](cl6-transport-drops-a-heights-only-block.md). | Keep the bytes that the fetch gives. |
@@ -46,8 +47,8 @@ These are the open and partly fixed bugs, worst first.
 | [A witness with over two thirds of the stake that loses its disk](g6-large-witness-never-returns.md) never takes office again, and nothing is confirmed. | Refound. |
 | [Two of three witnesses stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md), until the third is back. | Have four witnesses. |
 | If several producers may sign any height, [two of three witnesses confirm nothing](ld12-two-of-three-confirm-nothing-under-any.md), although `status` says that two suffice. | Have four witnesses, or take turns. |
-| After its position has leapt, [a node may stay unready for a window](confirmed-block-finds-no-place.md). So may [a follower whose pins have refused a confirmed block](pins-starve-a-follower.md). | Fetch the block by hash, or wait for newer ones. |
-| [A sparse chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md). | Lower the old key's `last_height` to its last block. |
+| [A follower whose pins have refused a confirmed block](pins-starve-a-follower.md) may stay unready for a window. | Fetch the block by hash, or wait for newer ones. |
+| [A chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md) if the new term begins over 16 of its usual steps after the last block, and beyond the horizon. | Lower the old key's `last_height` to its last block. |
 | If a producer with a third of the stake has signed beyond the horizon, [restarted nodes can stay unready](rt7-early-block-keeps-restarted-nodes-unready.md) until the chain gets there. | Sign only within the horizon. |
 | With a very long window, [a backlog of unconfirmed blocks hangs its producer](st1-backlog-hangs-the-producer.md). | Wait for each block's 201. |
 
@@ -66,15 +67,13 @@ These are the open and partly fixed bugs, worst first.
 | A hidden member [gets a block late if all its sentries restart within 1.5 s](restarted-sentry-is-noticed-late.md). | Restart them 2 s apart. |
 | A node whose round trips all take over a second [gets no blocks](no-link-at-a-round-trip-of-a-second.md), and says that it is not ready. | Give it a better line. |
 | A producer [gets no 201, and signs nothing after a start, if a third of its witnesses are behind closed NATs and share no neighbour with it](t22-closed-nats-stop-confirmations.md). | Forward their ports, or list `witnesses`. |
-| With two producers, [a node that is far behind may never learn the position](t17-node-never-learns-the-position.md): one of the two after a window away, or a follower after one has retired. It says that it is not ready. | Give it a true position, or delete the retired entry. |
-| Among several trusted producers, [a node that alone is given a stale position](r02-stale-position-is-ready.md) stays behind, and says that it is not ready. | Give it a true position or none, or give the producers one. |
-| A sparse chain [says `busy` if its hosts name few of the heights that have blocks](x02-unnamed-blocks-compete-for-places.md), and a node that was away may lack some. | Give every such height as a position. |
-| If over 127 producers have a `last_height`, [a handover](x01-changing-producers-stops-the-chain.md) may stop nodes that have no position. | Delete the retired entries first. |
+| A sparse chain [says `busy` if its hosts name few of the heights that have blocks](x02-unnamed-blocks-compete-for-places.md). | Give every such height as a position. |
+| If over 127 of over 254 producers have a `last_height`, [a handover](x01-changing-producers-stops-the-chain.md) may delay or stop nodes that have no position. | Delete the retired entries first. |
 | [A member that syncs from genesis](u10-sync-from-genesis.md) gets no link from just any member of a large roster. | Take its pins from `Pin::likeliest`. |
 | `catch-up`: [many empty nodes beside few holders](c03-catch-up-from-few-holders.md) may take over 60 s on busy machines, or while the only holder goes on producing. | Restart few empty nodes at a time. |
 | `by-hash`: a far block may take over 3 s [if it is large](far-large-block-is-late-by-hash.md), [beside hostile members](c21-false-offers-hide-a-holder.md), or [for a follower that asks for over twelve](o08-follower-denies-a-block.md). So may any block [amid some 500 requests for absent hashes](f04-absent-hashes-delay-a-block.md). | Ask again after a 503, or pin a node that keeps old blocks. |
 | A large block that is put again [may be late at nodes that have just restarted](k11-producer-is-refused-after-a-restart.md). | Nothing: it comes by catch-up. |
-| Relays that are given no position [stop at their horizon while too few producers are up](e01-relays-stall-without-keepers.md): one of two is too few. | Give them the position or a clock, or widen the horizon. |
+| Relays that are given no position [get blocks late while too few producers are up](e01-relays-stall-without-keepers.md), and stop if most witnesses have none. One of two is too few. | Give them the position or a clock, or widen the horizon. |
 | A node that is short of CPU gets [live blocks](cp2-catch-up-starves-live-blocks.md) and [those by hash](cp6-by-hash-waits-behind-catch-up.md) late while it catches up, or [if loss begins](cp5-loss-during-a-shortage-cuts-rates.md). | Give it cores of its own. |
 | Among judges, a stream [delays its producer's other blocks](j1-declined-stream-holds-up-blocks.md) by up to 15 s, and [breaks `lean`](j4-streams-among-judges-break-lean.md). | Put such blocks whole. |
 | [A stream](j2-long-stream-is-dropped.md) or [a block](j3-large-block-stands-still.md) that needs over 4 s of the uplink stalls. | Use smaller blocks, or a faster uplink. |

@@ -1,6 +1,6 @@
 # R2, C23, P14. A node is ready, and says 404, while headers that its neighbours hold have not entered
 
-**Status:** partly fixed. **Found by:** a tester of the core.
+**Status:** fixed. **Found by:** a tester of the core.
 
 **How it showed.** A node whose position was stale or 0 had none of the newest 64 blocks, said that it was ready, and gave 404 for them. So
 did a node for some ms after an absence, and one whose judge had yet to answer.
@@ -18,8 +18,7 @@ false ready or 404.
 
 **Cost.** One hostile neighbour can turn a 404 within the horizon into a 503, [unless a sole producer has skipped the height](v03-liar-keeps-a-height-fetching.md).
 
-**Still open.** The false answers are gone, and a sole producer [leads such a node](x05-sole-producer-leads-nobody.md). But where the roster trusts several producers that have no position
-themselves, a node that is given a stale one, or 0, stays at its horizon. It is not ready, and says why. Give it a better position or none,
-or give the producers one. Following most members there too would bring back [X6](x06-trusted-leap-erases-the-window.md): heights that one producer has filled would count as entered, and erase the node when its host leaps.
+**Catching up.** A sole producer [leads such a node](x05-sole-producer-leads-nobody.md). But among several trusted producers that had no position themselves, a node that was given a stale one, or 0, stayed at its horizon.
+Following most members there too would bring back [X6](x06-trusted-leap-erases-the-window.md): heights that one producer has filled would count as entered, and erase the node when its host leaps.
 Following them without entering any height was [tried and undone](t17-node-never-learns-the-position.md): one producer's far turns then got the others a 409.
-`so_it_does_with_several` in `crates/rhizome-lab/tests/control_plane/returning.rs` is expected to fail.
+It now [fetches what the witnesses hold](../witnessed.md), and its position stays where it is. See `so_it_does_with_several` in `crates/rhizome-lab/tests/control_plane/returning.rs`.

@@ -1,6 +1,6 @@
 # T17. With two producers, a node that is far behind never learns the position
 
-**Status:** partly fixed. **Found by:** a tester of the core.
+**Status:** fixed. **Found by:** a tester of the core.
 
 **How it showed.** One of two producers returned after a window. A node returned after one of two had died and been retired. An empty relay started after the producer that stayed had restarted. None had caught up after 65 s. Real processes, 3 runs of 3 each.
 
@@ -12,9 +12,7 @@
 
 **Cost.** None measured.
 
-**Still open.** In each case the node says that it is not ready, and a true position cures it.
+**Two more cases** stayed open at first. One of two producers that was away for a window waited for its own host. A follower with no host stayed behind the term of a producer that had died early.
+Taking the position from the quorum cured the first, and was undone: older blocks took the places of the newest, and the node was ready without 57 of those.
 
-- One of two producers that was away for a window waits for its own host. Taking the position from the quorum, without entering any height, cured that and was undone. A tester showed that older blocks then took the places
-  of the newest, so that the node was ready without 57 of those. `one_of_two_producers_catches_up_although_*` is expected to fail.
-- A follower or hidden member with no host stays behind a retired producer's term, if that producer died early or no longer names its heights. Its pins could otherwise erase it. So does any node if the roster says `given`, by reading.
-  `a_follower_crosses_*` is expected to fail. Deleting the retired entry cures this too.
+Both now [fetch what the witnesses hold](../witnessed.md), at the cost that is given there. The tests are `one_of_two_producers_catches_up_although_*` and `a_follower_crosses_*` in `terms.rs`, and `witnessed.rs` beside it.

@@ -17,6 +17,8 @@ See `a_crowd_that_is_to_be_replaced_at_once_still_leads_plain_relays` there, and
 **Cost.** The keepers' digest and lot have changed. Producers that are retired but still in the roster take seats, which slows signing by 10 ms each above ten, up to 2.5 s with 254 keepers. Not measured.
 A request for bulletins may have 254 numbers. It ends early if they take over 1,100 bytes, and the other keepers' bulletins are then sent again.
 
-**Still open.** If over 127 producers have a `last_height`, those that are in office draw lots with those that have retired, and may get too few seats. Nodes without a true position then stop at their horizon until the successors' hosts have one.
-Delete the retired entries first. A roster does not say where the chain is, so it cannot seat those in office first, and seating the latest terms first would let a producer choose its seat.
-`so_it_does_although_the_roster_keeps_a_larger_crowd_that_has_retired` in `roster.rs` is expected to fail.
+**Retired crowds.** If over 127 producers have a `last_height`, those in office draw lots with those that have retired. A term that gets too few seats that way is now seated whole, from what is left of all 254, the latest first.
+A whole term is weighed by stake, so a producer gains nothing by choosing one. The test is `so_it_does_although_the_roster_keeps_a_larger_crowd_that_has_retired` in `roster.rs`.
+
+**Still open.** A term that does not fit those seats leads nobody. Nodes without a position then get its blocks late, [on the witnesses' word](../witnessed.md), or stop if most witnesses have none either. Delete the retired entries first.
+A roster does not say where the chain is, and may have any number of terms, so no fixed number of seats serves them all. `so_it_does_between_two_other_large_crowds` is expected to fail.

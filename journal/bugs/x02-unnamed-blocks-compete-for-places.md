@@ -18,7 +18,7 @@ in the same 400 bytes. A node that refuses a block stays ready, since one hostil
 **Cost.** Disk: with the defaults and up to 64 producers, a node keeps at most 672 blocks, and no longer 416. That is calculated, and takes hostile producers or unnamed heights.
 
 **Still open.** If one producer, or a third of them, makes most of the unnamed blocks, nothing tells those from blocks at rounds that never began. The places fill, and `PUT` says
-`busy` until the hosts name those heights, which they now can. Likewise a node that misses more than a producer's share while the common places are full lacks the rest.
+`busy` until the hosts name those heights, which they now can. A node that was away does [get the blocks that the witnesses hold](../witnessed.md). That cannot help here, since the witnesses' own places are full.
 `a_sparse_chain_goes_on_whose_hosts_name_few_blocks_while_one_of_two_producers_is_down` is expected to fail.
 
 No rule in the node can cure that. Take two runs in which one producer of two is silent, and the other signs many heights that no host names. In one it is honest, and in the other it fills rounds that never began.
