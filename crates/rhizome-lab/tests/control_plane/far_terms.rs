@@ -140,6 +140,15 @@ fn a_sparse_chains_successor_erases_nothing_before_its_time() {
     assert_eq!(net.mesh(4).status().newest_known, Some(Height(18_000)));
 }
 
+/// Open: see `journal/bugs/sr5-sparse-chain-stalls-at-a-change-of-key.md`.
+#[test]
+#[should_panic = "the new key confirms nothing"]
+fn a_chain_goes_on_that_changes_its_key_at_a_leap() {
+    let mut net = running(&with_terms(&[1; 5], &[1, FAR]), &[]);
+    chain(&mut net, (1..=10).chain([FAR]), 100, &[]);
+    assert!(net.confirm(1, FAR).is_safe(), "the new key confirms nothing");
+}
+
 /// 0.4.0 trusted a successor from the start, and so kept no record of entered heights.
 #[test]
 fn an_upgrade_gives_no_office_to_a_producer_that_retired_early() {

@@ -206,9 +206,12 @@ fn a_node_whose_position_is_far_behind_trusted_producers_is_not_ready_and_denies
     let mut net = Net::new(5, roster(members(5, 2), TURNS).with_positions(Positions::Trusted));
     net.start_all();
     net.tell([4], 0);
-    chain(&mut net, 1..=40, 100, &[]);
+    // The witnesses' answers would otherwise bring it the blocks. It has their word from before, which is good for 5 s.
+    net.nodes[4].filter = Some(Box::new(|frame| !matches!(frame, Frame::Poll(_))));
+    chain(&mut net, 1..=40, 25, &[]);
     net.run(1000);
     assert_eq!((net.is_ready(4), net.get(4, 40)), (false, "fetching"));
+    net.nodes[4].filter = None;
     net.tell([4], 40);
     assert!(net.run_until(5000, |net| net.is_ready(4)) && net.undelivered(4, 1..=40) == 0);
 }

@@ -78,9 +78,7 @@ fn a_block_beyond_the_horizon_keeps_no_witness_out_of_office() {
     }
 }
 
-/// Open: see `journal/bugs/rt7-early-block-keeps-restarted-nodes-unready.md`.
 #[test]
-#[should_panic = "an early block keeps it unready"]
 fn nor_does_it_keep_one_unready_if_its_producer_has_a_third_of_the_stake() {
     let mut all = members(4, 2);
     all.iter_mut().zip([34, 22, 22, 22]).for_each(|(member, stake)| member.stake = stake);

@@ -475,6 +475,7 @@ fn one_of_two_producers_catches_up_although_only_the_other_names_the_heights() {
     net.tell([1], 20);
     assert!(net.run_until(60_000, |net| net.is_ready(1)), "it stays behind");
     assert_eq!(net.undelivered(1, (295..=421).step_by(2)), 0);
+    assert!(net.run_until(10_000, |net| net.undelivered(1, (167..=421).step_by(2)) == 0));
 }
 
 #[test]

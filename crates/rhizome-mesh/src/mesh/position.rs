@@ -84,6 +84,10 @@ impl<B: Backend> Mesh<B> {
             newest > table.position().limit() || is_waiting && Room::of(table).is_short(table);
         let witnessed = needs_word.then(|| self.polls.witnessed(newest, table));
         let has_more_places = table.follow_witnesses(witnessed.unwrap_or_default()) && is_waiting;
+        if table.trails_witnesses() {
+            // Other polls have room only for the heights that "ready" needs.
+            self.polls.seek_quorum(now);
+        }
         if self.gate.show_inherited(table) || has_moved || has_more_places {
             self.reconsider_headers(now);
         }

@@ -34,8 +34,9 @@ impl Table {
         };
         let all = self.witnessed.heights.union(&witnessed.heights).copied();
         let heights = BTreeSet::from_iter(all.filter(needs_word));
+        let has_changed = heights != self.witnessed.heights;
         self.witnessed = Witnessed { heights, ..witnessed };
-        self.witnessed.heights.iter().any(|&height| self.lacks(height))
+        has_changed && self.witnessed.heights.iter().any(|&height| self.lacks(height))
     }
 
     /// Whether the witnesses' word gives a height a place.
