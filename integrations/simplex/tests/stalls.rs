@@ -165,6 +165,45 @@ fn a_former_founder_that_returns_alone_with_an_empty_disk_founds_no_second_chain
 }
 
 #[test]
+fn a_former_founder_that_returns_alone_with_an_old_disk_founds_no_second_chain() -> Result<()> {
+    let mut network = start_all(3, "--founders 1 --changes 1,2,0 --epoch-views 40")?;
+    advance(&network, &[0], 2)?;
+    network.kill(0);
+    let backup = network.home(0).with_extension("backup");
+    std::process::Command::new("cp").arg("-a").arg(network.home(0)).arg(&backup).status()?;
+    network.start(0, &[])?;
+    await_epoch(&network, 3)?;
+    (0..3).for_each(|index| network.kill(index));
+    std::fs::remove_dir_all(network.home(0))?;
+    std::fs::rename(backup, network.home(0))?;
+    network.start(0, &[])?;
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    (1..3).try_for_each(|index| network.start(index, &[]))?;
+    advance(&network, &[0, 1, 2], 20)
+}
+
+#[test]
+fn validators_that_have_all_lost_their_disks_go_on_from_their_followers_chain() -> Result<()> {
+    let mut network = start_all(5, "--founders 2")?;
+    advance(&network, &[0, 1, 2, 3, 4], 10)?;
+    (0..2).for_each(|index| network.kill(index));
+    let executed = network.logs()[2].executed.len();
+    (0..2).try_for_each(|index| std::fs::remove_dir_all(network.home(index)))?;
+    (0..2).try_for_each(|index| network.start(index, &[]))?;
+    // The validators alone may have known of their last final block.
+    network.wait("the followers to go on", |logs| {
+        logs[2..].iter().all(|log| log.executed.len() > executed + 20)
+    })?;
+    let logs = network.logs();
+    ensure!(
+        logs[3..]
+            .iter()
+            .all(|log| log.executed[..executed + 20] == logs[2].executed[..executed + 20])
+    );
+    Ok(())
+}
+
+#[test]
 fn a_validator_that_leaves_fourteen_goes_on_following() -> Result<()> {
     let network = start_all(14, "--changes 0 --epoch-views 5")?;
     await_epoch(&network, 1)?;

@@ -1,48 +1,47 @@
 //! Whether a node may vote at all.
 //!
-//! An empty disk looks like genesis, and the validators of an epoch that is long over could finalise its views
-//! again. So a new disk votes only once over half of all nodes have been heard in no later epoch than its own.
+//! A disk may be old or empty at any start, and the validators with such disks could finalise past views
+//! again. So a process votes only once it knows of all that was final at over half of all nodes when it first heard them.
 
-use std::collections::BTreeSet;
-use std::io;
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use commonware_cryptography::ed25519::PublicKey;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
-use crate::store::Store;
+/// An epoch, and the last view that is known to be final in it.
+pub type Place = (u64, u64);
 
 pub struct RollCall {
-    store: Arc<Store>,
     /// How many other nodes make a majority with this one.
     needed: usize,
-    heard: Mutex<BTreeSet<PublicKey>>,
+    /// Each peer's first word, since a node that follows a running chain is always a little behind its last.
+    heard: Mutex<BTreeMap<PublicKey, Place>>,
     caught_up: SetOnce<()>,
 }
 
 impl RollCall {
-    pub fn new(store: Arc<Store>, nodes: usize) -> io::Result<Self> {
+    pub fn new(nodes: usize) -> Self {
         let needed = nodes / 2;
-        let caught_up = SetOnce::new_with((needed == 0 || store.has_caught_up()?).then_some(()));
-        Ok(Self { store, needed, heard: Mutex::default(), caught_up })
+        let caught_up = SetOnce::new_with((needed == 0).then_some(()));
+        Self { needed, heard: Mutex::default(), caught_up }
     }
 
-    /// Records a peer that is in no later epoch than this node.
-    pub fn record(&self, peer: &PublicKey) -> io::Result<()> {
+    /// Records where a peer is, and where this node is.
+    pub fn record(&self, peer: &PublicKey, theirs: Place, own: Place) {
         let mut heard = self.heard.lock();
-        if !self.caught_up.initialized() && heard.insert(peer.clone()) && heard.len() >= self.needed
-        {
-            self.store.set_caught_up()?;
-            self.caught_up.set(()).expect("the lock is held");
+        let first = heard.entry(peer.clone()).or_insert(theirs);
+        *first = theirs.min(*first);
+        if heard.values().filter(|&&first| first <= own).count() >= self.needed {
+            // It may be set already.
+            let _ = self.caught_up.set(());
         }
-        Ok(())
     }
 
     pub async fn await_majority(&self) {
         if !self.caught_up.initialized() {
             println!(
-                "this disk is new, so it votes once {} other nodes are not ahead",
+                "this disk may be old, so it votes once {} other nodes are not ahead",
                 self.needed
             );
         }

@@ -59,16 +59,7 @@ impl Store {
         self.write(self.0.join("progress"), &[numbers.as_flattened(), &origin.0].concat())
     }
 
-    /// Whether this disk has ever been level with most nodes.
-    pub fn has_caught_up(&self) -> io::Result<bool> {
-        self.0.join("caught-up").try_exists()
-    }
-
-    pub fn set_caught_up(&self) -> io::Result<()> {
-        self.write(self.0.join("caught-up"), &[])
-    }
-
-    /// A certificate that makes a past epoch's last block final.
+    /// A certificate that makes an epoch's last executed block final.
     pub fn certificate(&self, epoch: u64) -> Option<Vec<u8>> {
         fs::read(self.0.join(format!("{epoch}.certificate"))).ok()
     }

@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 
 use crate::app::{App, Certificate};
 use crate::committee::Scheme;
-use crate::roll_call::RollCall;
+use crate::roll_call::{Place, RollCall};
 use crate::store::Store;
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
@@ -35,8 +35,8 @@ pub async fn run(
     (sender, receiver): &mut (VoteSender, VoteReceiver),
 ) -> Result<()> {
     let known_view = || app.finalised().map_or(0, |newest| newest.view().get());
-    let answer = |mut question: &[u8]| {
-        let (epoch, view) = (question.try_get_u64().ok()?, question.try_get_u64().ok()?);
+    let answer = |question: &[u8]| {
+        let (epoch, view) = place_in(question)?;
         if epoch < app.epoch() {
             return store.certificate(epoch);
         }
@@ -58,9 +58,9 @@ pub async fn run(
             message = receiver.recv() => {
                 let (peer, message) = message?;
                 if let [QUESTION, question @ ..] = message.as_ref()
-                    && { question }.try_get_u64().is_ok_and(|epoch| epoch <= app.epoch())
+                    && let Some(theirs) = place_in(question)
                 {
-                    roll_call.record(&peer)?;
+                    roll_call.record(&peer, theirs, (app.epoch(), known_view()));
                 }
                 match message.as_ref() {
                     [QUESTION, question @ ..] if let Some(certificate) = answer(question) => {
@@ -84,4 +84,8 @@ pub async fn run(
             }
         }
     }
+}
+
+fn place_in(mut question: &[u8]) -> Option<Place> {
+    Some((question.try_get_u64().ok()?, question.try_get_u64().ok()?))
 }

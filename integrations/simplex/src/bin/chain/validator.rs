@@ -9,6 +9,7 @@ use std::{future, io, process, thread};
 
 use anyhow::{Context as _, Result, ensure};
 use clap::ValueEnum;
+use commonware_codec::DecodeExt;
 use commonware_consensus::simplex::elector::{self, Random, RandomVersion, RoundRobin};
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipPolicy};
 use commonware_consensus::types::{Epoch, ViewDelta};
@@ -25,7 +26,7 @@ use rhizome_messages::{Messenger, Peer};
 use rhizome_simplex::{BlockRelay, Votes};
 use rhizome_transport::{Event, Events, Transport, TransportConfig};
 
-use crate::app::{App, Carrier, Setup};
+use crate::app::{App, Carrier, Certificate, Setup};
 use crate::attacks::Attacker;
 use crate::committee::{Committee, NAMESPACE, Nodes, Scheme, identity};
 use crate::roll_call::RollCall;
@@ -160,11 +161,17 @@ impl Node {
         let everyone = nodes.peers(Committee::of_first(nodes.addresses.len()));
         let (mut sync_channel, first_epoch) =
             (votes.register(SYNC_CHANNEL, everyone), progress.epoch);
-        let roll_call = RollCall::new(Arc::clone(store), nodes.addresses.len())?;
+        let roll_call = RollCall::new(nodes.addresses.len());
         loop {
             let Progress { epoch, committee, .. } = progress;
             let (app, scheme) =
                 (App::new(setup.clone(), progress), nodes.scheme(epoch, committee)?);
+            if let Some(kept) = store.certificate(epoch) {
+                app.finalise(
+                    Certificate::decode(bytes::Bytes::from(kept))
+                        .context("cannot read the last certificate")?,
+                );
+            }
             let mut engine = None;
             let vote = async {
                 if committee.contains(nodes.me) {
@@ -326,7 +333,7 @@ impl Node {
             partition: format!("simplex-{epoch}"),
             mailbox_size: NZUsize!(1024),
             epoch: Epoch::new(epoch),
-            floor: Floor::Genesis(origin),
+            floor: app.finalised().map_or(Floor::Genesis(origin), Floor::Finalized),
             replay_buffer: NZUsize!(1 << 20),
             write_buffer: NZUsize!(1 << 20),
             page_cache: CacheRef::new(NZU16!(16_384), NZUsize!(1000)),
