@@ -11,7 +11,7 @@ But repairs on lossy paths starved, and [admitted messages were lost](dn2-full-s
 
 **Fix.** Every part is now charged to the share, and a share in debt refuses new messages. So repairs wait for nothing, and a message is either refused or repaired.
 Only *doubtful* parts wait: repeats to a member that has been silent for a round trip, and those beyond three times a message's shards and twelve more. Each member has its own allowance for them, and all together have a sixteenth of the uplink.
-That starves no live member, since its answer to a hello ends the silence.
+That starves no live member, since its answer to a hello ends the silence. The same run now peaks at 28 (real, one run).
 
 One allowance for all members was the other choice. It would let the dead use up the ordinary repairs of the living, and was not built.
 

@@ -19,7 +19,7 @@ pub fn check(mut input: &[u8]) {
     let topic = "t".parse().expect("a topic");
     for data in [&[1; 10][..], &[2; 2000]] {
         let shape = Shape::of(&topic, data).expect("a short vote");
-        outbound.push(now, Arc::new(Shards::new(shape, &topic, data)), 0);
+        outbound.push(now, Arc::new(Shards::new(shape, &topic, data)), 0.0);
     }
     let (mut delivered, mut parts_sent) = (BTreeSet::new(), 0);
     while let Some((&len, rest)) = input.split_first_chunk() {

@@ -150,16 +150,16 @@ impl Votes {
             self.deliver(node.config.identity.key(), (topic.clone(), Bytes::copy_from_slice(data)));
             return Ok(());
         }
-        let parts = gauge::parts_for(shape.needed(), node.around.neighbours.mean_loss_out());
-        share.spend(now, addressees.len() * parts * shape.part_cost());
-
+        let prior_loss = node.around.neighbours.mean_loss_out();
         let shards = Arc::new(Shards::new(shape, topic, data));
         for peer in addressees {
             self.counters.sent += 1;
             let outbound = &mut self.voter(peer).outbound;
             outbound
                 .allow_doubtful(now, uplink / DOUBTFUL_DIVISOR / node.config.roster.len() as u64);
-            outbound.push(now, Arc::clone(&shards), parts);
+            outbound.push(now, Arc::clone(&shards), prior_loss);
+            let first_round = outbound.take_unpaid();
+            self.shares[lane as usize].spend(now, first_round);
             self.schedule(now, peer);
         }
         Ok(())

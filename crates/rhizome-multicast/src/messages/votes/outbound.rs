@@ -83,7 +83,7 @@ pub struct Outbound {
     pending: VecDeque<Pending>,
     /// The allowance for doubtful parts.
     doubtful: Pacer,
-    /// The bytes that have left beyond what was prepaid, and are yet to be charged.
+    /// The bytes that are yet to be charged: a new vote's first round, or a part beyond that.
     unpaid: usize,
     /// Keeps a backlog within what the member takes.
     pace: Ration,
@@ -115,7 +115,9 @@ impl Outbound {
         }
     }
 
-    pub fn push(&mut self, now: Time, shards: Arc<Shards>, prepaid: usize) {
+    pub fn push(&mut self, now: Time, shards: Arc<Shards>, prior_loss: f32) {
+        let prepaid = parts_for(shards.shape.needed(), self.gauge.loss(prior_loss));
+        self.unpaid += prepaid * shards.shape.part_cost();
         if self.pending.is_empty() {
             self.hurry();
         } else if self.pending.len() == MAX_PENDING {
@@ -361,7 +363,7 @@ mod tests {
         let shards = Arc::new(Shards::new(Shape::of(&topic, b"a").unwrap(), &topic, b"a"));
         let mut is_sent = |number: u32| {
             let now = crate::fixtures::at(number.into());
-            outbound.push(now, shards.clone(), 1);
+            outbound.push(now, shards.clone(), 0.0);
             let is_sent = outbound.poll_part(now, Lane::Small, 0.0).is_some();
             let lacking = vec![(number, u8::from(number == 0))];
             let label = outbound.label(now);

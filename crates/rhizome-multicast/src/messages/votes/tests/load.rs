@@ -74,6 +74,11 @@ fn a_member_that_answers_and_confirms_nothing_keeps_to_the_share_and_has_no_vote
         let outbound = &mut votes.voter(PeerId(2)).outbound;
         let label = outbound.label(now);
         outbound.handle_answer(now, label);
+        let lacking = (0..=number / 2).rev().take(1024).map(|vote| (vote, 1)).collect();
+        outbound.handle_receipts(
+            label,
+            &Receipts { tally: Tally { sent: 100 * number, arrived: 50 }, lacking },
+        );
         votes.schedule(now, PeerId(2));
         net.log.clear();
     }
@@ -118,6 +123,20 @@ fn votes_that_fill_the_share_arrive_over_paths_that_are_lossier_than_the_links()
         let got = net.got(node);
         assert!(got == admitted, "node {node} got {} of {}", got.len(), admitted.len());
     }
+}
+
+#[test]
+fn a_burst_to_a_member_behind_loss_is_taken_on_only_as_far_as_its_copies_fit_the_share() {
+    let mut net = Net::new(2, &[], 0.3);
+    vote_steadily(&mut net, 0..200, 900, 10);
+    net.run(3000);
+    let mut is_taken = || {
+        net.nodes[0].votes.rations.clear();
+        net.send(0, Some(1), &[0; 900]).is_ok()
+    };
+    let taken = (0..).take_while(|_| is_taken()).count() as u64;
+    // The share's burst is a second of the uplink, and each vote takes five copies of over 1,000 bytes.
+    assert!(taken * 5 * 8000 <= net.nodes[0].around.congestion.uplink_rate(), "{taken}");
 }
 
 #[test]

@@ -316,7 +316,7 @@ fn a_member_that_always_says_that_it_lacks_everything_is_given_up() {
     outbound.push(
         at(0),
         Arc::new(Shards::new(Shape::of(&topic, &data).unwrap(), &topic, &data)),
-        0,
+        0.0,
     );
     let welcome = packet::Welcome { ticket: 1, clear_for: Duration::ZERO, neighbours: Vec::new() };
     outbound.handle_welcome(at(0), &welcome);
