@@ -16,7 +16,8 @@ use super::queue::{Closed, Queue};
 const FILES_KEPT: usize = 8;
 /// A file is written this long after the late block, so that it shows what followed too.
 const AFTERMATH: Duration = Duration::from_secs(3);
-/// The least time between two files, each of which covers far longer.
+/// The least time between two files that stay, each of which covers far longer. In between, each file replaces the one
+/// before, so that a run of late blocks does not push out all earlier traces.
 const SAVE_EVERY: Duration = Duration::from_secs(60);
 
 pub struct Traces {
@@ -59,33 +60,49 @@ impl Traces {
 
     /// The thread that writes the files.
     pub fn run(&self) {
-        let mut not_before = Instant::now();
+        let (mut lasting_from, mut interim) = (Instant::now(), None::<PathBuf>);
         while let Ok(Some(height)) = self.late.pop(None) {
-            let due = not_before.max(Instant::now() + AFTERMATH);
+            let due = Instant::now() + AFTERMATH;
             while let Some(left) = due.checked_duration_since(Instant::now())
                 && !matches!(self.late.pop(Some(left)), Err(Closed))
             {}
             let Some(directory) = &self.directory else { continue };
-            match save(directory, height, &self.current()) {
-                Ok(file) => info!(height = height.0, ?file, "saved the trace of a late block"),
+            match save(directory, height, &self.current(), interim.as_deref()) {
+                Ok(file) => {
+                    info!(height = height.0, ?file, "saved the trace of a late block");
+                    interim = (Instant::now() < lasting_from).then_some(file);
+                    if interim.is_none() {
+                        lasting_from = Instant::now() + SAVE_EVERY;
+                    }
+                }
                 Err(error) => {
                     warn!(height = height.0, %error, "cannot save the trace of a late block")
                 }
             }
-            not_before = Instant::now() + SAVE_EVERY;
         }
     }
 }
 
-/// Writes `MILLISECONDS-HEIGHT.trace`, whose name sorts by age, and removes the oldest files.
-fn save(directory: &Path, height: Height, trace: &Trace) -> io::Result<PathBuf> {
+/// Writes `MILLISECONDS-HEIGHT.trace`, whose name sorts by age, and removes `replaced` and the oldest files.
+fn save(
+    directory: &Path,
+    height: Height,
+    trace: &Trace,
+    replaced: Option<&Path>,
+) -> io::Result<PathBuf> {
     fs::create_dir_all(directory)?;
-    files(directory).iter().rev().skip(FILES_KEPT - 1).try_for_each(fs::remove_file)?;
+    let lasting = files(directory).into_iter().filter(|file| Some(&**file) != replaced);
+    lasting.rev().skip(FILES_KEPT - 1).try_for_each(fs::remove_file)?;
     let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
     let file = directory.join(format!("{now_ms:013}-{height}.{}", Trace::EXTENSION));
     let draft = directory.join("draft");
     fs::write(&draft, trace.to_bytes())?;
-    fs::rename(draft, &file).map(|()| file)
+    fs::rename(draft, &file)?;
+    if let Some(replaced) = replaced.filter(|&replaced| replaced != file) {
+        // An operator may have moved it away.
+        let _ = fs::remove_file(replaced);
+    }
+    Ok(file)
 }
 
 /// The trace files in a directory, oldest first.
@@ -123,24 +140,26 @@ mod tests {
         assert_eq!(found, Vec::from_iter(14..22));
     }
 
-    /// Open: see `journal/bugs/kill-loses-a-late-trace.md`.
     #[test]
-    #[should_panic(expected = "a kill would lose it")]
-    fn a_second_late_block_is_saved_within_seconds() {
+    fn later_late_blocks_are_saved_within_seconds_and_share_one_file() {
         let dir = tempfile::tempdir().unwrap();
         let traces = Traces::new(Recorder::new(1 << 20), Some(dir.path().into()));
-        let saved = std::thread::scope(|scope| {
+        let restarted = Traces::new(Recorder::default(), Some(dir.path().into()));
+        let is_saved = |height| {
+            traces.recorder.stage(Time::ZERO, height, Stage::Fetching);
+            traces.record_late(Height(height));
+            (0..200).any(|_| {
+                std::thread::sleep(Duration::from_millis(100));
+                restarted.covering(Height(height)).is_some()
+            })
+        };
+        let are_saved = std::thread::scope(|scope| {
             scope.spawn(|| traces.run());
-            traces.record_late(Height(1));
-            while files(dir.path()).is_empty() {
-                std::thread::sleep(Duration::from_millis(50));
-            }
-            traces.record_late(Height(2));
-            std::thread::sleep(AFTERMATH + Duration::from_secs(1));
-            let saved = files(dir.path()).len();
+            let are_saved = (1..=3).all(is_saved);
             traces.close();
-            saved
+            are_saved
         });
-        assert_eq!(saved, 2, "a kill would lose it");
+        assert!(are_saved, "a kill would lose one");
+        assert_eq!(files(dir.path()).len(), 2);
     }
 }
