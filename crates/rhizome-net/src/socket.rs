@@ -137,6 +137,9 @@ impl Socket {
         let quiet = QuietQueue::beside(&self.socket)?;
         let inodes = [fstat(&self.socket)?.st_ino, fstat(&quiet.socket)?.st_ino];
         (self.quiet, self.drops) = (Some(quiet), Arc::new(DropMeter::new(&inodes)));
+        if !self.has_offload() {
+            self.disable_offload();
+        }
         Ok(())
     }
 
@@ -150,11 +153,15 @@ impl Socket {
         self.max_segments = 1;
         // A kernel that refuses this has no receive offload.
         #[cfg(target_os = "linux")]
-        let _ = nix::sys::socket::setsockopt(
-            &self.socket,
-            nix::sys::socket::sockopt::UdpGroSegment,
-            &false,
-        );
+        for socket in
+            [&self.socket].into_iter().chain(self.quiet.as_ref().map(|quiet| &quiet.socket))
+        {
+            let _ = nix::sys::socket::setsockopt(
+                socket,
+                nix::sys::socket::sockopt::UdpGroSegment,
+                &false,
+            );
+        }
     }
 
     /// Whether a run of datagrams can go to the kernel in one piece.
@@ -388,6 +395,15 @@ mod tests {
         };
         assert_eq!(first_len(Offload::Avoided, None), BULK.len());
         assert_eq!([0, 1].map(|end| first_len(Offload::Allowed, Some(end))), [BULK.len(); 2]);
+    }
+
+    #[test]
+    fn a_socket_without_offload_has_none_for_its_quiet_packets_either() {
+        use nix::sys::socket::{getsockopt, sockopt::UdpGroSegment};
+        let mut socket = bind();
+        socket.disable_offload();
+        socket.add_quiet_queue().unwrap();
+        assert_ne!(getsockopt(&socket.quiet.unwrap().socket, UdpGroSegment), Ok(true));
     }
 
     #[test]
