@@ -92,7 +92,6 @@ These are the open and partly fixed bugs, worst first.
 | `on-time`, `isolated`: if all expected producers relay nothing, [an unexpected one's blocks can be late](borrowed-trees-beside-sinkholes-are-late.md). | Tell the nodes of the coming producers. |
 | [Copies of session keys](admitted-session-keys-not-wiped.md) may stay in freed memory. | Turn core dumps and swap off. |
 | A hostile producer's block that most neighbours hold [can make a node unready for a tenth of a second](e02-hostile-blocks-keep-a-node-unready.md). | Let a health check fail twice before it acts. |
-| [A crafted roster](b60-crafted-roster-fills-memory.md) takes a node to about 800 MiB. | Give the token only to those whom you trust. |
 
 ### Time and traffic
 
@@ -104,7 +103,7 @@ None of these loses a block.
 | `lean` | [When delays wander](k05-wandering-delays-break-lean.md), slightly [in partial bursts](n06-partial-bursts-break-lean.md) and beside BBR, sometimes [among a majority of slow relays](n04-slow-relays-make-others-late.md), and [when blocks are rare](n10-rare-blocks-break-lean.md). |
 | `stable` | [Overloaded lines](p09-overloaded-lines-carry-too-little.md) may carry under half of what they could if the loss comes in bursts. Where all cores are overloaded, [a node may fall a block behind](starved-node-falls-behind.md). |
 | `polite` | [Policers and narrow shared lines](n08-policers-are-flooded.md) drop 15 % or more, [above all under a load with no pauses](n09-random-loss-is-believed-for-ever.md). Set `uplink_mbit` and `downlink_mbit`. Beside BBR a node's own queue drops two thirds. |
-| Others | After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. On a fast chain a disk may have [a few more than 160 blocks](files-outlast-their-pruning.md). A kill [loses the last minute's traces](kill-loses-a-late-trace.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
+| Others | After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. On a fast chain a disk may have [a few more than 160 blocks](files-outlast-their-pruning.md). A reload [needs no `--disown` for a block that is still being signed](op5-reload-misses-the-block-being-signed.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
 
 ## Where they were found
 

@@ -6,8 +6,8 @@
 
 **Cause.** The number was capped, in silence, at the nodes that the producer could ask.
 
-**Fix.** A number over the default of 2 is never capped. A start, a reload and `config check` refuse one that the producer's pins, witnesses and possible neighbours could not meet.
+**Fix.** A number that the settings give, or one over the default of 2, is never capped. A start, a reload and `config check` refuse one that the producer's pins, witnesses and possible neighbours could not meet.
 
-**Test.** `a_producer_is_refused_more_copies_*` in `crates/rhizome/tests/processes/pins.rs`.
+**Test.** `a_producer_is_refused_more_copies_*` and `two_copies_are_refused_*` in `crates/rhizome/tests/processes/pins.rs`.
 
 **Cost.** Such a producer must lower the setting, also before it loads a much smaller roster. The default still adapts to a producer with one other node, or a network of two could not run, and the manual now says so.

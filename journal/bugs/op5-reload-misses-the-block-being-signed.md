@@ -10,4 +10,5 @@
 
 **Test.** `a_block_that_a_reload_disowns_while_it_is_being_signed_*` in `crates/rhizome-lab/tests/control_plane/unconfirmed.rs`.
 
-**Cost.** That reload still passes without `--disown`, as the log does not have the block yet.
+**Cost.** That reload still passes without `--disown`, as the log does not have the block yet. `a_reload_that_disowns_the_block_being_signed_needs_consent` shows it, and is expected to fail.
+No client has had an answer for that block, so the outcome is that of a reload just before the `PUT`. Counting it would refuse the very reload that replaces a hung signer, for as long as a client keeps trying.

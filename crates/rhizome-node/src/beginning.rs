@@ -8,6 +8,9 @@ use tokio::sync::watch;
 
 use crate::{BlockError, BlockName, Node, Stopped};
 
+/// The most bytes in one [`Early::Undelivered`], so that a stalled reader holds little. A chunk can have over 1 MB.
+const MAX_PART_LEN: usize = 64 << 10;
+
 /// What a [`Beginning`] says next.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Early {
@@ -44,8 +47,10 @@ struct Verified {
     attempt: u32,
     /// The chunks that have matched a signed hash.
     signed: Prefix,
-    /// Those of them that the reader has had.
+    /// Those of them that the reader has had. The hasher has had `given_of_next` too.
     given: Prefix,
+    /// How many bytes of the next chunk the reader has had.
+    given_of_next: usize,
 }
 
 #[derive(Clone, Default)]
@@ -85,7 +90,7 @@ impl Beginning {
     }
 
     async fn conclude(&mut self) -> Result<Early, BlockError> {
-        if self.verified.given.chunks > 0
+        if self.verified.given.hasher.count() > 0
             && !self.verified.begins(&self.node.block_parts(self.height).await?)
         {
             self.verified = Verified::default();
@@ -108,7 +113,7 @@ impl Verified {
     fn next(&mut self, attempt: u32, chunks: &[Bytes], signed: [u8; 32]) -> Option<Early> {
         if attempt != self.attempt {
             let earlier = std::mem::replace(self, Verified { attempt, ..Verified::default() });
-            if earlier.given.chunks > 0 {
+            if earlier.given.hasher.count() > 0 {
                 return Some(Early::Withdrawn);
             }
         }
@@ -119,9 +124,15 @@ impl Verified {
                 self.signed = longer;
             }
         }
-        let bytes = chunks.get(..self.signed.chunks)?.get(self.given.chunks)?.clone();
-        let offset = self.given.hasher.count() as usize;
-        self.given.push(&bytes);
+        let chunk = chunks.get(..self.signed.chunks)?.get(self.given.chunks)?;
+        let end = chunk.len().min(self.given_of_next + MAX_PART_LEN);
+        let (offset, bytes) =
+            (self.given.hasher.count() as usize, chunk.slice(self.given_of_next..end));
+        self.given.hasher.update(&bytes);
+        self.given_of_next = end;
+        if end == chunk.len() {
+            (self.given.chunks, self.given_of_next) = (self.given.chunks + 1, 0);
+        }
         Some(Early::Undelivered { offset, bytes })
     }
 
@@ -162,6 +173,19 @@ mod tests {
         assert!(verified.begins(&["a".into(), "bXX".into()]));
         assert_eq!(extend(verified, 1, &["ab", "cd", "e"], "abcde"), [part(2, "cd"), part(4, "e")]);
         assert!(!verified.begins(&["abXXe".into()]) && !verified.begins(&["abcd".into()]));
+    }
+
+    #[test]
+    fn a_long_chunk_comes_in_parts() {
+        let chunks = [Bytes::from_iter((0..150_000).map(|at| (at % 251) as u8)), "end".into()];
+        let (mut verified, whole, mut got) = (Verified::default(), chunks.concat(), Vec::new());
+        while let Some(Early::Undelivered { offset, bytes }) =
+            verified.next(0, &chunks, blake3::hash(&whole).into())
+        {
+            assert!(offset == got.len() && bytes.len() <= MAX_PART_LEN && verified.begins(&chunks));
+            got.extend(bytes);
+        }
+        assert!(got == whole);
     }
 
     #[test]

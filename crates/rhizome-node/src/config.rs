@@ -126,6 +126,9 @@ pub struct Config {
     /// producer's [witnesses](Roster::wish) must in any case, so a higher number never means fewer copies.
     /// With 0 there are no witnesses: a lost disk can then lose a confirmed block, and confirm its height again.
     pub publish_copies: usize,
+    /// Whether a producer refuses a `publish_copies` of up to 2 that it could never meet, as it does a higher one. Settings
+    /// that give the number do. The default must suit a network of two.
+    pub insists_on_copies: bool,
     /// Threads for checking, decoding and committing.
     pub workers: usize,
     // A judge keeps a producer from taking heights that it does not lead, as one validator did under random leaders. It
@@ -203,6 +206,7 @@ impl Settings {
             retain_blocks: self.retain_blocks.unwrap_or(default.retain_blocks),
             publish_quorum: self.publish_quorum,
             publish_copies: self.publish_copies.unwrap_or(default.publish_copies),
+            insists_on_copies: self.publish_copies.is_some(),
             workers: self.workers.unwrap_or(default.workers),
             client_judges: self.client_judges,
             api: ApiConfig { address: self.api.unwrap_or(api), ..usual_api },
@@ -248,6 +252,7 @@ impl Config {
         let ledger = Store::peek(&disk, self.label()).map_err(|error| unusable(error.into()))?;
         let epoch = Store::peek_epoch(&disk, self.label()).map_err(unusable)?;
         self.check_against(&ledger, &disk, &epoch, Knowledge::Current)?;
+        Store::rehearse(Directory::unlocked(&self.data_dir), self.label()).map_err(unusable)?;
         if !may_disown {
             let disowned = ledger.newly_disowned(&self.roster, &disk);
             check_none_disowned(disowned.map_err(|error| unusable(error.into()))?.into_iter())?;
@@ -365,6 +370,7 @@ impl Config {
             retain_blocks: DEFAULT_RETAIN_BLOCKS,
             publish_quorum: None,
             publish_copies: usual.publish_copies,
+            insists_on_copies: false,
             workers: usual.worker_count(),
             judge: None,
             signer: None,
@@ -380,7 +386,7 @@ impl Config {
     pub(crate) fn check(&self) -> Result<(), ConfigError> {
         let transport = self.for_transport();
         transport.check()?;
-        crate::confirmability::check(&transport.for_mesh())?;
+        crate::confirmability::check(&transport.for_mesh(), self.insists_on_copies)?;
         self.api.check()
     }
 }

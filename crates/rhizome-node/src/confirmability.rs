@@ -10,11 +10,11 @@ use crate::ConfigError;
 use crate::chain::cannot_reach_its_witnesses;
 
 /// The default `publish_copies`. It must suit a network of two, so a producer that can hear from fewer nodes than this
-/// makes do with those. A higher setting is met in full.
+/// makes do with those. A number that the operator gives is met in full.
 const USUAL_COPIES: usize = 2;
 
 /// Checks a node's place in its roster, at a start and at each reload.
-pub(crate) fn check(config: &Config) -> Result<(), ConfigError> {
+pub(crate) fn check(config: &Config, insists_on_copies: bool) -> Result<(), ConfigError> {
     let (roster, me) = (&config.roster, config.identity.key());
     if config.publish_copies == 0 || roster.find(&me).is_none_or(|id| !roster.member(id).producer) {
         return Ok(());
@@ -23,7 +23,7 @@ pub(crate) fn check(config: &Config) -> Result<(), ConfigError> {
         check_pins(config)?;
     }
     let (wanted, most) = (config.publish_copies, most_copies(config));
-    if wanted > most.max(USUAL_COPIES) {
+    if wanted > most && (insists_on_copies || wanted > USUAL_COPIES) {
         return Err(ConfigError::TooFewForCopies { wanted, most });
     }
     Ok(())

@@ -144,6 +144,9 @@ impl Node {
         let tried = transport.try_peers(roster.clone(), pins.clone()).await?;
         self.check(roster.clone(), pins.clone(), options.disown).await?;
         if options.dry_run {
+            if let Given::Save(files) = given {
+                aside(move || files.edition()).await??;
+            }
             return Ok(tried);
         }
         match (given, roster.clone()) {
@@ -186,7 +189,7 @@ impl Node {
         };
         let next =
             self.0.transport.ask(check).await.map_err(rhizome_transport::ReloadError::from)??;
-        Ok(crate::confirmability::check(&next)?)
+        Ok(crate::confirmability::check(&next, self.0.insists_on_copies)?)
     }
 }
 

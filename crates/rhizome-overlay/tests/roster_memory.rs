@@ -9,16 +9,35 @@ fn peak_mib() -> usize {
     peak.expect("a peak").trim().parse::<usize>().expect("a number") >> 10
 }
 
-/// Open: see `journal/bugs/b60-crafted-roster-fills-memory.md`.
+/// The longest text of this form that the API lets pass.
+fn longest(text_with: impl Fn(usize) -> String) -> String {
+    let mut count = 0;
+    for step in (10..21).rev().map(|bit| 1 << bit) {
+        let text = text_with(count + step);
+        if text.len() <= 32 << 20 && !Roster::is_too_intricate(text.as_bytes()) {
+            count += step;
+        }
+    }
+    assert!(count > 0);
+    text_with(count)
+}
+
 #[test]
-#[should_panic(expected = "parsing the roster took")]
 fn a_crafted_roster_takes_at_most_a_quarter_of_a_nodes_gibibyte() {
-    // The API lets four tables and twelve values pass for each member that a roster may have.
-    let lines = Roster::MAX_MEMBERS / 2 - 1;
-    let mut text = String::from_iter((0..lines).map(|key| format!("k{key}.a.a.a.a.a.a.a.a = 1\n")));
-    text += &format!("a = [{}]", " 1 ,\n".repeat(11 * Roster::MAX_MEMBERS));
+    let tables =
+        |count| String::from_iter((0..count).map(|key| format!("k{key}.a.a.a.a.a.a.a.a = 1\n")));
+    let values = |count, value: &str| format!("a = [{}]", value.repeat(count));
     let before = peak_mib();
-    assert!(Roster::from_bytes(text.as_bytes()).is_err());
-    let took = peak_mib() - before;
-    assert!(took <= 256, "parsing the roster took {took} MiB for {} bytes", text.len());
+    for text in [
+        longest(|count| tables(count) + &values(2 * count, " 1 ,\n")),
+        longest(tables),
+        longest(|count| values(count, "1,")),
+        longest(|count| values(count, "{a=1},")),
+        longest(|count| format!("network = 'a'\n{}", "[[member]]\n".repeat(count))),
+    ] {
+        assert!(Roster::from_bytes(text.as_bytes()).is_err());
+        let took = peak_mib() - before;
+        println!("{took} MiB after {} bytes", text.len());
+        assert!(took <= 256, "parsing the roster took {took} MiB for {} bytes", text.len());
+    }
 }

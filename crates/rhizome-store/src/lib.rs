@@ -50,6 +50,7 @@ mod newest;
 mod outline;
 mod reading;
 mod record;
+mod rehearsal;
 #[cfg(test)]
 #[path = "../../../fuzz/replay.rs"]
 mod replay;

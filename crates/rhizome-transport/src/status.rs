@@ -56,11 +56,14 @@ pub struct Status {
     /// The lowest height that the roster lets a block have.
     #[serde(default)]
     pub first_height: u64,
+    /// The `above` of the roster's line `genesis`, or 0. No height up to it can be signed.
+    #[serde(default)]
+    pub refounded_above: u64,
     /// The heights that the node holds, as runs with both ends included.
     pub heights: Vec<(u64, u64)>,
     /// The lowest height that the node holds.
     pub oldest_height: Option<u64>,
-    /// The highest height that the node holds or has a signed header for.
+    /// The highest height that the node holds or has a signed header for. A leap that the roster disowns does not count.
     pub newest_height: Option<u64>,
     /// The position that the node goes by: its client's or clock's, or its neighbours' until that has
     /// caught up.
@@ -184,12 +187,13 @@ impl Status {
             downlink_mbit: mesh.downlink_mbit,
             seq: delivered,
             first_height: roster.first_height(),
+            refounded_above: roster.genesis().map_or(0, |line| line.above),
             heights: held
                 .chunk_by(|low, high| high - low == 1)
                 .map(|run| (run[0], run[run.len() - 1]))
                 .collect(),
             oldest_height: held.first().copied(),
-            newest_height: mesh.newest_known.map(|height| height.0).max(held.last().copied()),
+            newest_height: newest_height(&driver.mesh, held.last().copied()),
             position: mesh.position.map(|height| height.0),
             position_warning: position_warning(driver),
             missing: mesh.missing,
@@ -211,6 +215,17 @@ impl Status {
             unconfirmed_s: unconfirmed_since.map_or(0, seconds_since),
         }
     }
+}
+
+fn newest_height(
+    mesh: &rhizome_mesh::Mesh<impl rhizome_mesh::Backend>,
+    held: Option<u64>,
+) -> Option<u64> {
+    let newest = mesh.newest().map(|height| height.0).max(held);
+    let owned = mesh.newest_owned().map(|height| height.0);
+    let reach =
+        owned.unwrap_or(mesh.roster().first_height()).saturating_add(crate::Publish::MAX_STEP);
+    if mesh.newest() != mesh.newest_owned() && newest > Some(reach) { owned } else { newest }
 }
 
 fn addresses(epoch: &EpochStatus, roster: &Roster) -> impl Iterator<Item = WitnessAddress> {

@@ -30,6 +30,9 @@ pub struct Subscription {
 pub struct Missed(pub u64);
 
 impl Subscription {
+    /// How many bytes of votes may wait for all of a node's readers together.
+    pub const MAX_BACKLOGS: usize = MAX_BACKLOGS;
+
     /// The next vote, or how many were missed before it. `None` once the transport has stopped. Cancelling the
     /// call loses nothing.
     pub async fn next(&mut self) -> Option<Result<Vote, Missed>> {

@@ -168,6 +168,19 @@ fn a_lost_file_is_fetched_again_although_the_others_have_the_block_under_a_secon
 }
 
 #[test]
+fn the_first_height_of_the_first_term_or_after_a_refounding_is_no_leap() {
+    let (first, mut late) = (20_000_000, members(4, 1));
+    late[0].first_height = Some(first);
+    let plain = roster(members(4, 1), Schedule::Any);
+    let line = rhizome_mesh::Genesis::after(0, &plain.wish(first), first - 1);
+    for high in [roster(late, Schedule::Any), plain.with_genesis(line)] {
+        let mut net = crate::epochs::running(4, high);
+        assert_eq!(net.mesh(0).step_from(Height(first)), Height(first - 1));
+        assert_eq!(put(&mut net, 0, first), Ok(()));
+    }
+}
+
+#[test]
 fn the_first_height_of_a_chain_is_no_leap() {
     let first = 20_000_000;
     let high = roster(members(4, 1), Schedule::Any).with_first_height(first.try_into().unwrap());

@@ -58,6 +58,18 @@ fn a_block_that_a_reload_disowns_while_it_is_being_signed_holds_up_no_later_one(
     assert_eq!(offer(&mut net, 22..=100), None);
 }
 
+/// See `journal/bugs/op5-reload-misses-the-block-being-signed.md`.
+#[test]
+#[should_panic(expected = "the reload needs no consent")]
+fn a_reload_that_disowns_the_block_being_signed_needs_consent() {
+    let mut net = running(1, Schedule::Any);
+    assert_eq!(net.publish(0, 21, bytes(21, 5000, 0)), Ok(()));
+    let next = Roster::new("control", 1500, 2000, Schedule::Any, members(7, 1)).unwrap();
+    let (mesh, ledger) = (net.nodes[0].mesh.as_ref().unwrap(), &net.nodes[0].disk.ledger);
+    let verdict = rhizome_node::sans_io::check_reload(net.now, mesh, ledger, &next, false);
+    assert!(verdict.is_err(), "the reload needs no consent");
+}
+
 #[test]
 fn a_producer_on_the_small_side_is_busy_for_as_long_as_the_cut_lasts_and_then_goes_on() {
     let mut net = running(1, Schedule::Any);

@@ -92,6 +92,13 @@ impl<B: Backend> Mesh<B> {
         if header.is_segment() {
             self.handle_segment(now, from, header, born);
         } else {
+            if let (Some(age), Some(sender)) = (age, multicast.around.neighbours.get(from.slot))
+                && born.is_some()
+                && table.listed(header.height()).is_none()
+            {
+                let arrived = multicast.around.socket.read_through(now);
+                self.send_times.record(header.name(), arrived - (age + sender.one_way()));
+            }
             self.gate.handle_header(now, from, (header, born), table, multicast);
         }
     }
@@ -379,7 +386,19 @@ impl<B: Backend> Mesh<B> {
     /// How long ago its producer began to send a block that is in memory, going by the ages and
     /// round trips that neighbours reported. `None` for a block that was fetched later.
     pub fn age(&self, now: Time, height: Height) -> Option<Duration> {
-        Some(now - self.table.listed(height)?.block(&self.multicast.transfers)?.born()?)
+        let entry = self.table.listed(height)?;
+        let born = entry.block(&self.multicast.transfers)?.born()?;
+        Some(now - self.send_times.of(entry.header.name()).map_or(born, |sent| sent.min(born)))
+    }
+
+    /// The highest height that this node has a signed header for.
+    pub fn newest(&self) -> Option<Height> {
+        self.table.newest()
+    }
+
+    /// The same, without the blocks that the roster disowns.
+    pub fn newest_owned(&self) -> Option<Height> {
+        self.table.newest_first().find(|entry| entry.is_owned()).map(|entry| entry.height())
     }
 
     /// The block that a piece on the link with this neighbour belongs to, if it is in memory. A piece

@@ -11,6 +11,7 @@ mod peers;
 mod position;
 mod publishing;
 mod readiness;
+mod send_times;
 mod streaming;
 mod votes;
 mod witnesses;
@@ -55,6 +56,7 @@ pub struct Mesh<B: Backend> {
     multicast: Multicast<B>,
     table: Table,
     gate: Gate,
+    send_times: send_times::SendTimes,
     inventories: Inventories,
     epochs: Epochs,
     heir: Heir,
@@ -91,6 +93,7 @@ impl<B: Backend> Mesh<B> {
             skip_survey: SkipSurvey::new(now),
             table,
             gate: Gate::default(),
+            send_times: Default::default(),
             inventories: Inventories::new(now, config),
             bulletins: Bulletins::recover::<B>(&recovered.bulletins, &config.roster),
             comparisons: Comparisons::default(),

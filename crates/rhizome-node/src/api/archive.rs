@@ -44,7 +44,7 @@ pub async fn proof(
 ) -> Result<impl IntoResponse, Refusal> {
     let read = async {
         let proof = context.node.proof(name_of(height, hash)?).await?;
-        let room = context.downloads.take(proof.len()).await.ok_or_else(busy)?;
+        let room = context.budget.downloads.take_now(proof.len()).ok_or_else(busy)?;
         Ok(download(vec![proof.into()], [room.begin(&connection)]))
     };
     timeout(FETCH_PATIENCE, read).await.unwrap_or_else(|_| Err(busy()))
@@ -76,7 +76,7 @@ pub async fn supply(
 ) -> Result<StatusCode, Refusal> {
     let roster = context.node.roster();
     let max = with_proof(roster.max_block_size());
-    let upload = Upload::read(&context.uploads, &headers, body, max).await?;
+    let upload = Upload::read(&context.budget.uploads, &headers, body, max).await?;
     let name = name_of(height, hash)?;
     let Upload { bytes, room: _room } =
         upload.ok_or_else(|| too_large("a block with its proof", max))?;

@@ -36,7 +36,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// The connections that the kernel keeps until they are accepted. The default of 128 loses some of a burst.
 const BACKLOG: u32 = 4096;
 /// The most that a connection buffers each way, and so the longest head of a request. The default is 400 KB.
-const MAX_BUFFER: usize = 32 << 10;
+pub const MAX_BUFFER: usize = 32 << 10;
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// Each request has its connection among its extensions.

@@ -7,7 +7,6 @@ use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
 use axum::response::sse::{Event, KeepAlive};
 use axum::response::{IntoResponse, Sse};
-use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use rhizome_mesh::Height;
 use serde::Deserialize;
@@ -17,19 +16,23 @@ use tokio::time::timeout;
 use super::blocks::{SYNC_PATIENCE, parse_height};
 use super::connections::Connection;
 use super::error::Refusal;
-use super::upload::{UPLOAD_PATIENCE, too_slow};
-use super::{Ctx, Parameter};
+use super::upload::Upload;
+use super::{Context, Ctx, Parameter};
 use crate::{Admission, BlockHash, BlockName, PublicKey};
 
-/// A request's whole body. A client that stalls within it is refused, or it would keep its seat for ever.
-pub struct Body(Bytes);
+/// Room for the keys of 30,000 coming producers.
+const MAX_BYTES: usize = 2 << 20;
 
-impl<S: Send + Sync> FromRequest<S> for Body {
+/// A request's whole body, with its room.
+pub struct Body(Upload);
+
+impl FromRequest<Arc<Context>> for Body {
     type Rejection = Refusal;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
-        let read = timeout(UPLOAD_PATIENCE, Bytes::from_request(request, state));
-        read.await.map_err(|_| too_slow())?.map(Self).map_err(|error| bad_body(error.body_text()))
+    async fn from_request(request: Request, context: &Arc<Context>) -> Result<Self, Refusal> {
+        let (head, body) = request.into_parts();
+        let upload = Upload::read(&context.budget.calls, &head.headers, body, MAX_BYTES).await?;
+        upload.map(Self).ok_or_else(|| bad_body(format!("the body has over {MAX_BYTES} bytes")))
     }
 }
 
@@ -90,15 +93,14 @@ pub async fn questions(
         Refusal::new(StatusCode::CONFLICT, "not_judging", message)
     })?;
     let events = stream::unfold(questions, async |mut questions| {
-        Some((Event::default().event("header").json_data(questions.next().await), questions))
+        Some((Event::default().event("header").json_data(questions.next().await?), questions))
     });
     // The node takes no block without its judge.
     connection.favour();
     connection.begin_stream()?;
     // Some proxies and clients pass nothing on until the body has begun.
     let opening = stream::iter([Ok(Event::default().comment("headers"))]);
-    let stopped = async move { context.node.stopped().await };
-    Ok(Sse::new(opening.chain(events).take_until(stopped)).keep_alive(KeepAlive::default()))
+    Ok(Sse::new(opening.chain(events)).keep_alive(KeepAlive::default()))
 }
 
 /// `PUT /v1/headers/{id}`
@@ -123,9 +125,10 @@ pub async fn answer(
 
 /// Reads the body as JSON whatever its content type, so that a plain `curl -d` will do.
 fn parse<T: DeserializeOwned>(Body(body): Body) -> Result<T, Refusal> {
-    serde_json::from_slice(&body).map_err(|error| bad_body(error.to_string()))
+    serde_json::from_slice(&body.bytes).map_err(|error| bad_body(error.to_string()))
 }
 
 fn bad_body(error: String) -> Refusal {
-    Refusal::new(StatusCode::BAD_REQUEST, "bad_body", error)
+    // The parser's message may quote the whole body.
+    Refusal::new(StatusCode::BAD_REQUEST, "bad_body", format!("{error:.400}"))
 }

@@ -12,13 +12,21 @@ use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 
 use super::Ctx;
+use super::budget::busy;
 use super::connections::Connection;
 use super::error::Refusal;
+use super::room::Lease;
 use crate::{CursorError, Deliveries, Entry};
 
 #[derive(Deserialize)]
 pub struct Start {
     after: Option<String>,
+}
+
+struct Reader {
+    deliveries: Deliveries,
+    /// For the reader's copy of the log.
+    room: Option<Lease>,
 }
 
 pub async fn stream(
@@ -37,8 +45,11 @@ pub async fn stream(
         .find(|text| !text.is_empty())
         .map(|text| text.parse())
         .transpose()?;
-    let events = stream::unfold(Some(context.node.deliveries(cursor)?), next_event);
+    let deliveries = context.node.deliveries(cursor)?;
     connection.begin_stream()?;
+    let place = context.budget.answers.take_now(deliveries.copied_bytes()).ok_or_else(busy)?;
+    let reader = Reader { deliveries, room: Some(place.begin(&connection)) };
+    let events = stream::unfold(Some(reader), next_event);
     // Some proxies and clients pass nothing on until the body has begun.
     let opening = stream::iter([Ok(Event::default().comment("deliveries"))]);
     Ok(Sse::new(opening.chain(events)).keep_alive(KeepAlive::default()))
@@ -46,10 +57,13 @@ pub async fn stream(
 
 /// A reader that has fallen behind the log gets an `error` event, and then the stream ends.
 async fn next_event(
-    deliveries: Option<Deliveries>,
-) -> Option<(Result<Event, axum::Error>, Option<Deliveries>)> {
-    let mut deliveries = deliveries?;
-    Some(match deliveries.next().await.transpose()? {
+    reader: Option<Reader>,
+) -> Option<(Result<Event, axum::Error>, Option<Reader>)> {
+    let mut reader = reader?;
+    if reader.deliveries.copied_bytes() == 0 {
+        reader.room.take();
+    }
+    Some(match reader.deliveries.next().await.transpose()? {
         Ok(entry) => {
             let name = match entry {
                 Entry::Delivered(_) => "delivered",
@@ -58,7 +72,7 @@ async fn next_event(
             };
             (
                 Event::default().event(name).id(entry.cursor().to_string()).json_data(entry),
-                Some(deliveries),
+                Some(reader),
             )
         }
         Err(error) => (Event::default().event("error").json_data(Refusal::from(error).body), None),

@@ -39,7 +39,7 @@ pub async fn send(
     headers: HeaderMap,
     body: Body,
 ) -> Result<StatusCode, Refusal> {
-    let upload = Upload::read(&context.messages, &headers, body, MAX_VOTE_LEN).await?;
+    let upload = Upload::read(&context.budget.messages, &headers, body, MAX_VOTE_LEN).await?;
     let Upload { bytes, room: _room } = upload.ok_or(VoteError::TooLarge)?;
     match addressee.map_err(bad_query)?.to.as_deref().map(str::parse::<PublicKey>) {
         None => context.node.broadcast(&topic, bytes).await?,

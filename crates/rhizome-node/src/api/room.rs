@@ -1,9 +1,10 @@
-//! Bounds on the bytes of the blocks that are on their way from or to clients.
+//! Bounds on the bytes that are on their way from or to clients.
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::timeout;
 
@@ -38,6 +39,22 @@ pub enum Lease {
     Spare { _ended: oneshot::Sender<()> },
 }
 
+struct Leased {
+    bytes: Bytes,
+    _room: Arc<[Lease]>,
+}
+
+impl AsRef<[u8]> for Leased {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Part of an answer, which keeps the answer's room until its last byte is sent.
+pub fn leased(bytes: Bytes, room: Arc<[Lease]>) -> Bytes {
+    Bytes::from_owner(Leased { bytes, _room: room })
+}
+
 impl Room {
     fn new(bytes: usize) -> Self {
         Self { free: Arc::new(Semaphore::new(bytes)), bytes }
@@ -49,11 +66,24 @@ impl Room {
         let permit = timeout(PATIENCE, self.free.clone().acquire_many_owned(bytes));
         async { permit.await.ok()?.ok() }
     }
+
+    fn take_now(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        self.free.clone().try_acquire_many_owned(bytes.min(self.bytes) as u32).ok()
+    }
 }
 
 impl Rooms {
     pub fn new(main: usize, spare: usize) -> Self {
         Self { main: Room::new(main), spare: Room::new(spare) }
+    }
+
+    /// For bytes that are in memory already, which would go uncounted during a wait.
+    pub fn take_now(&self, bytes: usize) -> Option<Place> {
+        if let Some(permit) = self.main.take_now(bytes) {
+            return Some(Place { permit, wait: None });
+        }
+        let permit = self.spare.take_now(bytes)?;
+        Some(Place { permit, wait: Some(Box::pin(self.main.take(bytes))) })
     }
 
     /// `None` if no room comes free in time.

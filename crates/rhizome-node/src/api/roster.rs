@@ -11,8 +11,6 @@ use axum::response::IntoResponse;
 use bytes::Bytes;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
-use toml_parser::Source;
-use toml_parser::lexer::TokenKind;
 
 use super::Ctx;
 use super::blocks::{SYNC_PATIENCE, bad_query};
@@ -23,13 +21,6 @@ use crate::{ReloadOptions, Reloaded, Roster, Stopped};
 
 /// Room for 10,000 producers at the usual MTU, or for the most members that a roster can have.
 const MAX_BYTES: usize = 32 << 20;
-
-/// The TOML parser needs up to 100 bytes for each mark, such as a comma, and 1 KB for each that opens a table. So 30 MiB
-/// of `1,` took 2.6 GB. These are what the most members need, with a name, a salt, a stake and a proof each.
-const MAX_MARKS: usize = 64 * Roster::MAX_MEMBERS;
-/// These two count only outside strings and comments, so that no address's dots leave room for a table.
-const MAX_VALUES: usize = 12 * Roster::MAX_MEMBERS;
-const MAX_OPENINGS: usize = 4 * Roster::MAX_MEMBERS;
 
 type Options = Result<Query<ReloadOptions>, QueryRejection>;
 
@@ -56,17 +47,17 @@ pub async fn put(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Reloaded>, Refusal> {
-    let upload = Upload::read(&context.uploads, &headers, body, MAX_BYTES).await?;
+    let upload = Upload::read(&context.budget.uploads, &headers, body, MAX_BYTES).await?;
     let Query(options) = options.map_err(bad_query)?;
     let Upload { bytes, room } = upload.ok_or_else(|| too_large("a roster", MAX_BYTES))?;
-    check_marks(&bytes)?;
     let change = async {
         let (turn, node) =
             (context.rosters.change.clone().lock_owned().await, context.node.clone());
         // In a task, or a client that hung up could leave its roster saved and not in force.
         tokio::spawn(async move {
             let _held = (turn, room);
-            node.give_roster(bytes, options).await
+            check_shape(bytes.clone()).await?;
+            Ok::<_, Refusal>(node.give_roster(bytes, options).await?)
         })
         .await
     };
@@ -77,25 +68,11 @@ pub async fn put(
     Ok(Json(outcome.map_err(|_| Stopped)??))
 }
 
-fn check_marks(text: &[u8]) -> Result<(), Refusal> {
-    let marks = text.iter().filter(|byte| !byte.is_ascii_alphanumeric()).count();
-    let (mut values, mut openings) = (0, 0);
-    // The node refuses a text that is not UTF-8 without parsing it.
-    let parsed = str::from_utf8(text).ok().filter(|_| marks <= MAX_MARKS).unwrap_or_default();
-    for token in Source::new(parsed).lex() {
-        match token.kind() {
-            TokenKind::Equals | TokenKind::Comma => values += 1,
-            TokenKind::Dot | TokenKind::LeftSquareBracket | TokenKind::LeftCurlyBracket => {
-                openings += 1;
-            }
-            _ => {}
-        }
-    }
-    if marks <= MAX_MARKS && values <= MAX_VALUES && openings <= MAX_OPENINGS {
+async fn check_shape(text: Bytes) -> Result<(), Refusal> {
+    if !aside(move || Roster::is_too_intricate(&text)).await? {
         return Ok(());
     }
-    let message =
-        format!("this has more values and tables than a roster of {} members", Roster::MAX_MEMBERS);
+    let message = "this has more values and tables than a roster needs; give each member a `[[member]]` table";
     Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message))
 }
 

@@ -10,7 +10,8 @@ use rustix::process::{Resource, getrlimit};
 /// For the store's deliveries and reads, and the sockets. A low limit on open files is split in half.
 const FILES_SET_ASIDE: u64 = 256;
 /// Those without a seat cost little, and the more there may be, the fewer are closed before their request has come.
-const MAX_CONNECTIONS: u64 = 2048;
+pub const MAX_CONNECTIONS: u64 = 2048;
+pub const MAX_STREAMS: usize = Pool::Common.full_size() + Pool::OwnStreams.full_size();
 /// What the usual limit of 1,024 open files leaves. With fewer connections, every pool shrinks in proportion.
 const CONNECTIONS_FOR_FULL_POOLS: usize = 768;
 
@@ -43,13 +44,17 @@ pub fn max_connections() -> usize {
 }
 
 impl Pool {
-    fn size(self, max_connections: usize) -> usize {
-        let full = match self {
+    const fn full_size(self) -> usize {
+        match self {
             Self::Common => 512,
             Self::Reads => 96,
             Self::Changes => 64,
             Self::OwnStreams => 32,
-        };
+        }
+    }
+
+    fn size(self, max_connections: usize) -> usize {
+        let full = self.full_size();
         (full * max_connections / CONNECTIONS_FOR_FULL_POOLS).clamp(1, full)
     }
 }

@@ -1,4 +1,4 @@
-//! Large request bodies: blocks and rosters.
+//! Request bodies.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use super::error::Refusal;
 use super::room::Rooms;
 
-pub const UPLOAD_PATIENCE: Duration = Duration::from_secs(30);
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(30);
 
 /// A whole body, which keeps its room for as long as `room` lives.
 pub struct Upload {
@@ -110,7 +110,7 @@ fn check_whole(headers: &HeaderMap, len: usize) -> Result<(), Refusal> {
     Err(Refusal::new(StatusCode::BAD_REQUEST, "bad_body", message))
 }
 
-pub fn too_slow() -> Refusal {
+fn too_slow() -> Refusal {
     Refusal::new(StatusCode::REQUEST_TIMEOUT, "upload_timeout", "the body took too long to arrive")
 }
 
@@ -118,7 +118,7 @@ pub fn busy() -> Refusal {
     Refusal::new(
         StatusCode::SERVICE_UNAVAILABLE,
         "busy",
-        "too many blocks are in transit, or the disk is slow",
+        "too many bytes are in transit, or the disk is slow",
     )
 }
 

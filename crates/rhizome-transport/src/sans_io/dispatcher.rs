@@ -127,7 +127,11 @@ impl<R> Dispatcher<R> {
             if !mesh.has_caught_up() {
                 self.vitals.note_catching_up(now, height);
             }
-            self.vitals.note_stored(now, height, mesh.age(now, height));
+            let age = mesh.age(now, height);
+            self.vitals.note_stored(now, height, age);
+            if age.is_none() {
+                self.vitals.note_newest(now, mesh.newest().unwrap_or(height));
+            }
         }
         mesh.handle_stored(now, height, stored);
     }

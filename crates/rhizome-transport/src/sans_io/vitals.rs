@@ -34,7 +34,7 @@ pub struct Vitals {
     longest_gap: Duration,
     /// The highest block that the node had before it caught up after its start, and when that was.
     caught_up: (Height, Time),
-    /// When the last block of each run of live ones was sent.
+    /// When the last block of each run of live ones was sent, and when a block was the newest during a catch-up.
     live_runs: BTreeMap<Height, Time>,
     /// A height whose trace should be saved.
     pub(super) late: Option<Height>,
@@ -75,10 +75,7 @@ impl Vitals {
         }
         if let Some(age) = age {
             self.live_runs.remove(&height.below());
-            self.live_runs.insert(height, now - age);
-            if self.live_runs.len() > MAX_RUNS {
-                self.live_runs.pop_first();
-            }
+            self.note_newest(now - age, height);
         }
         if let Some(age) = age.or_else(|| self.missed_for(now, height)) {
             self.delivery.observe(age.as_secs_f64());
@@ -92,7 +89,15 @@ impl Vitals {
         self.caught_up = (height.max(self.caught_up.0), now);
     }
 
-    /// A block that comes by catch-up has no age, so its time counts from the live block before it.
+    /// The node was in touch `at` this time, and knew of no block above this height.
+    pub(super) fn note_newest(&mut self, at: Time, height: Height) {
+        self.live_runs.entry(height).or_insert(at);
+        if self.live_runs.len() > MAX_RUNS {
+            self.live_runs.pop_first();
+        }
+    }
+
+    /// A block that comes by catch-up has no age, so its time counts from when a lower one was last the newest.
     fn missed_for(&self, now: Time, height: Height) -> Option<Duration> {
         let (highest, since) = self.caught_up;
         let before = self.live_runs.range(..height).next_back();
@@ -127,6 +132,16 @@ mod tests {
             vitals.note_stored(at(second), Height(height), age);
         }
         assert_eq!(vitals.recent, [13, 12, 1, 1].map(Duration::from_secs));
+    }
+
+    #[test]
+    fn outages_with_no_live_block_between_them_do_not_add_up() {
+        let mut vitals = Vitals::default();
+        for height in 1..=3 {
+            vitals.note_stored(at(6 * height), Height(height), None);
+            vitals.note_newest(at(6 * height), Height(height));
+        }
+        assert_eq!(vitals.recent, [Duration::from_secs(6); 3]);
     }
 
     #[test]

@@ -79,8 +79,8 @@ pub fn run(Args { file, height, leap, mut stream, client }: Args) -> anyhow::Res
                 stream = read(bytes.len() as u64, &mut bytes)? > 0;
             }
             let earlier = if stream { None } else { earlier_height(&published, &bytes)? };
-            let next = status.newest_height.unwrap_or(0).saturating_add(1).max(status.first_height);
-            earlier.unwrap_or(next)
+            let last = status.newest_height.unwrap_or(0).max(status.refounded_above);
+            earlier.unwrap_or(last.saturating_add(1).max(status.first_height))
         }
     };
     let path = format!("/v1/blocks/{height}?leap={leap}");

@@ -155,3 +155,25 @@ fn a_body_in_any_coding_is_not_signed_as_the_block() {
     assert!(matches!(eventually("the producer answers", plain), 200 | 201));
     network.nodes[1].await_bytes(1, b"the block");
 }
+
+#[test]
+fn config_check_fails_on_the_unreadable_files_that_a_start_fails_on() {
+    let mut network = Network::ready(1);
+    network.spread([1]);
+    let node = &mut network.nodes[0];
+    node.kill();
+    let mut check = crate::network::rhizome([
+        "config",
+        "check",
+        "--config",
+        node.files.config.to_str().unwrap(),
+    ]);
+    for name in ["rates", "segments"] {
+        assert!(check.output().unwrap().status.success());
+        let _ = fs::remove_file(node.path(name));
+        // Not even root can read a link to itself.
+        std::os::unix::fs::symlink(name, node.path(name)).unwrap();
+    }
+    assert_refused(&mut check, "`segments`");
+    assert_refused(&mut node.command(), "`segments`");
+}

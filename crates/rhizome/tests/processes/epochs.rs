@@ -184,6 +184,11 @@ fn a_dead_half_is_replaced_by_a_refounding() {
     await_epoch(&network.nodes[0], 2_000_000, 3);
     await_status(&network.nodes[4], &[&line.replace(", open = true", "")]);
     network.nodes[0].publish(5, &block(5)).assert_error(409, "too_old");
-    network.spread([6]);
+    fs::write(&file, block(6)).unwrap();
+    let mut publish = client(&network.nodes[0], &["publish", file.to_str().unwrap()]);
+    eventually("the command finds the height", || {
+        publish.output().unwrap().status.success().then_some(())
+    });
+    [0, 1, 4].into_iter().for_each(|node| network.nodes[node].await_blocks([6]));
     network.nodes[4].await_blocks(1..=3);
 }

@@ -39,6 +39,7 @@ mod position;
 mod proxy;
 mod python;
 mod roster_api;
+mod siege;
 mod signer;
 mod stalled_log;
 mod streaming;

@@ -247,3 +247,19 @@ fn a_service_manager_with_an_abstract_socket_hears_of_the_start() {
     manager.recv(&mut message).unwrap();
     assert!(message.starts_with(b"READY=1"));
 }
+
+#[test]
+fn a_block_whose_header_waited_for_a_frozen_node_counts_as_late() {
+    let network = Network::ready(5);
+    let node = &network.nodes[4];
+    network.spread([1]);
+    node.signal(rustix::process::Signal::STOP);
+    assert_eq!(network.nodes[0].publish(2, &block(2)).status, 201);
+    // Its links outlast this.
+    std::thread::sleep(std::time::Duration::from_millis(1600));
+    node.signal(rustix::process::Signal::CONT);
+    node.await_blocks([2]);
+    eventually("the status has a late block", || {
+        (node.get("/v1/status").json()["delivery_ms"][0].as_u64()? > 1500).then_some(())
+    });
+}

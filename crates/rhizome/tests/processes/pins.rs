@@ -345,6 +345,14 @@ fn a_producer_is_refused_more_copies_than_its_pins_and_witnesses_could_give() {
 }
 
 #[test]
+fn two_copies_are_refused_in_a_network_of_two_only_if_the_settings_ask_for_them() {
+    let network = Network::laid_out(2, |layout| layout.nodes[0].settings.publish_copies = Some(2));
+    let check = ["config", "check", "--config", network.nodes[0].files.config.to_str().unwrap()];
+    assert_refused(&mut rhizome(check), "`publish_copies` is 2, but this producer has only 1");
+    Network::ready(2).spread([1]);
+}
+
+#[test]
 fn a_member_leaves_follows_and_returns_without_a_restart() {
     let (mut network, members) = laid_out(3, |_| {});
     let [all, rest] = [&[0, 1, 2][..], &[0, 1]].map(|it| roster(Schedule::Any, &members, it));

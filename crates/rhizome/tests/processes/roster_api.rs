@@ -231,3 +231,14 @@ fn names_are_shown_as_text_and_make_no_new_epoch() {
     assert!(page.contains("&lt;script>1&lt;/script> &amp; co") && !page.contains("<script>1"));
     assert!(!String::from_utf8(node.get("/metrics").body).unwrap().contains("script>"));
 }
+
+#[test]
+fn a_dry_run_fails_as_the_real_call_does_while_the_roster_file_is_missing() {
+    let network = crate::network::Network::ready(1);
+    let node = &network.nodes[0];
+    let text = node.get("/v1/roster").body;
+    fs::remove_file(network.dir.path().join("roster.toml")).unwrap();
+    let [dry, real] = ["?dry_run=true", ""].map(|query| put(node, query, &text));
+    assert_ne!(real.status, 200);
+    assert_eq!((dry.status, dry.json()), (real.status, real.json()));
+}

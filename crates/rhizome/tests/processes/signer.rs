@@ -154,6 +154,10 @@ fn a_new_signers_key_cures_a_wrong_leap() {
     network.nodes[0].kill();
     network.nodes[0].start();
     network.spread([3]);
+    network
+        .nodes
+        .iter()
+        .for_each(|node| assert_eq!(node.get("/v1/status").json()["newest_height"], 3));
 }
 
 #[test]
