@@ -490,3 +490,23 @@ fn a_follower_that_was_away_for_less_than_a_long_window_loses_nothing() {
     assert!(net.is_ready(4) && net.undelivered(4, 450..=1300) == 0);
     assert_eq!(net.nodes[4].disk.gaps, [], "the follower has lost blocks that its pin held");
 }
+
+/// The follower's line is over ten times as fast as either chain.
+#[test]
+fn one_pin_serves_a_returning_follower_faster_than_it_prunes() {
+    for (size, ms) in [(1000, 20), (256 << 10, 80)] {
+        let mut net = Net::new(5, roster(members(4, 1), TURNS));
+        net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 1024);
+        crate::pins::link(&mut net, 4, 1);
+        net.start_all();
+        net.stop(4);
+        for height in 1..=2100 {
+            assert_eq!(net.publish(0, height, bytes(height, size, 0)), Ok(()));
+            net.run(ms);
+            if height == 950 {
+                net.start(4);
+            }
+        }
+        assert_eq!(net.undelivered(4, 1..=2000), 0, "blocks of {size} bytes were lost");
+    }
+}

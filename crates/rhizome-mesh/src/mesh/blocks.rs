@@ -334,6 +334,12 @@ impl<B: Backend> Mesh<B> {
         self.table.listed(height).map(|entry| &entry.header)
     }
 
+    /// How often the mesh has looked at a listed block. Tests compare work by this, since time is not repeatable.
+    #[doc(hidden)]
+    pub fn visits(&self) -> u64 {
+        self.table.visits.get()
+    }
+
     /// Whether this height has left the window, so that no block is ever taken for it again.
     pub fn is_closed(&self, height: Height) -> bool {
         height <= self.table.floor()

@@ -22,7 +22,7 @@ mod unconfirmed;
 mod wire;
 mod witnesses;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Deref;
 
 use rhizome_mesh::wire::Digest;
@@ -139,11 +139,12 @@ impl Chain {
         self.follow_roster(mesh);
         let may_have_used = self.recall.may_have_used(name.height, &self.witnesses);
         let was_confirmed = records.ledger().is_confirmed(name);
+        let was_left_behind = mesh.synced(now).is_ok() && mesh.is_left_behind(name.height);
         self.receipts.confirm(
             now,
             mesh,
             &self.witnesses,
-            Call { name, may_have_used, was_confirmed },
+            Call { name, may_have_used, was_confirmed, was_left_behind },
         );
         self.end_waits(now, mesh);
     }
@@ -275,10 +276,11 @@ impl Chain {
         let names = self.unconfirmed.review(now, mesh, &self.witnesses, may_have_used);
         let Some(mut names) = names else { return };
         names.retain(|name| !self.receipts.is_waiting(name.height));
-        self.unattended.retain(|height| names.iter().any(|name| name.height == height));
+        let heights = BTreeSet::from_iter(names.iter().map(|name| name.height));
+        self.unattended.retain(|height| heights.contains(&height));
         for name in names {
             let may_have_used = self.recall.may_have_used(name.height, &self.witnesses);
-            let call = Call { name, may_have_used, was_confirmed: false };
+            let call = Call { name, may_have_used, was_confirmed: false, was_left_behind: false };
             self.unattended.confirm(now, mesh, &self.witnesses, call);
         }
         self.unattended.handle_timeout(now, mesh, &self.witnesses);

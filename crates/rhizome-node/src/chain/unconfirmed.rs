@@ -24,11 +24,14 @@ use rhizome_mesh::{Backend, BlockName, Height, Mesh, PublicKey, SignedHeader, Ti
 use tracing::warn;
 
 use super::prospects::{Prospects, Say};
+use super::receipts::MAX_WAITING;
 use super::wire::{CLOSED, DECLINED};
 use super::witnesses::Witnesses;
 
 /// How often the guarded blocks are listed anew, and their receipts asked for.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
+/// Receipts are asked for only for this many blocks, the oldest. The last wait is for the probe.
+const MAX_ASKED: usize = MAX_WAITING - 1;
 /// How often the prospects of a block are judged, unless a node has just refused it.
 const JUDGE_EVERY: Duration = Duration::from_secs(1);
 /// A node finds out that it is out of touch up to this long after it was cut off.
@@ -114,6 +117,10 @@ impl Unconfirmed {
         if now - self.confirmed_at > 2 * PROBE_EVERY {
             self.present.clear();
         }
+        // Silence counts against a block only once the nodes have had time to answer for it.
+        for block in self.blocks.values_mut().skip(MAX_ASKED) {
+            block.judge_at = now + 2 * PROBE_EVERY;
+        }
         for height in self.hopeless(now, (mesh, witnesses), may_have_used) {
             self.give_up(mesh, height, "too many nodes have a rival, decline it or pass it over");
         }
@@ -135,7 +142,7 @@ impl Unconfirmed {
         if self.blocks.is_empty() {
             self.present.clear();
         }
-        Some(self.blocks.values().map(|block| block.name).chain(probe).collect())
+        Some(self.blocks.values().take(MAX_ASKED).map(|block| block.name).chain(probe).collect())
     }
 
     /// Enough nodes have stored a block.
