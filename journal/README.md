@@ -105,6 +105,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [The watermark](watermark.md) | current | |
 | [Leaps on probation](leaps.md) | current | |
 | [Blocks on the witnesses' word](witnessed.md) | current | |
+| [Blocks that linger](lingering.md) | current | |
 | [Receipts](receipts.md) | partly superseded | [epochs](epochs.md) |
 | [Epochs](epochs.md) | partly superseded | [what a witness holds](custody.md) |
 | [What a witness holds](custody.md) | current | |

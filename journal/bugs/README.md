@@ -10,7 +10,6 @@ These are the open and partly fixed bugs, worst first.
 
 | What you see | What to do |
 |---|---|
-| With a window of 256 or more, [a follower that was away for most of it](st2-returning-follower-loses-blocks.md) gets a `gap` for scattered blocks. | Make `retain_blocks` twice the longest absence, at the pins too. |
 | If a trusted producer [signs over 1,024 wrong, far heights](b1-window-of-far-heights-ends-the-chain.md), or 144 with the largest blocks, nodes without a position prune the confirmed blocks, and no key can go on at the true height. | Disown the key before then, or set `positions = "given"` or a clock. |
 | With a clock, or at most 64 rounds to a height, a hostile producer's [blocks at rounds that never began](b3-unused-rounds-count.md) push confirmed ones out early. | Supply a judge. |
 | Nodes prune their window for far blocks if [their host goes on from a wrong position](b2-far-position-removes-the-guard.md), or if they have none and [over a third of the producers lie](b4-keepers-lead-nodes-astray.md). | Restart nodes that were given a wrong position. Give the true one to every node that matters. |
@@ -50,7 +49,6 @@ These are the open and partly fixed bugs, worst first.
 | [A follower whose pins have refused a confirmed block](pins-starve-a-follower.md) may stay unready for a window. | Fetch the block by hash, or wait for newer ones. |
 | [A chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md) if the new term begins over 16 of its usual steps after the last block, and beyond the horizon. | Lower the old key's `last_height` to its last block. |
 | If a producer with a third of the stake has signed beyond the horizon, [restarted nodes can stay unready](rt7-early-block-keeps-restarted-nodes-unready.md) until the chain gets there. | Sign only within the horizon. |
-| With a very long window, [a backlog of unconfirmed blocks hangs its producer](st1-backlog-hangs-the-producer.md). | Wait for each block's 201. |
 
 ### Blocks that do not come, or come slowly
 
@@ -61,7 +59,6 @@ These are the open and partly fixed bugs, worst first.
 | A node that keeps 32 rivals and [fetches another loser by hash](ld11-33rd-rival-cancels-the-confirmed-block.md) never delivers the confirmed block there, and is unready for 64 blocks. | Fetch fewer than 32 refused blocks in a window. |
 | [A follower stays unready](b54-follower-stays-unready.md) if its pins keep fewer than 64 blocks, or have all cancelled a confirmed one. | Give the pins the follower's window, and pin several. |
 | `by-hash`: [a block never comes through a relay](cl1-slow-block-never-comes-through-a-relay.md) whose line needs over 6.6 s for it. | Ask at that relay, or pin a node that holds the block. |
-| Above about ten blocks a second, [a far node that was away for nearly the whole window](v05-fast-chain-outruns-catch-up.md) gets a `gap` for the oldest blocks. | Raise `retain_blocks` by the blocks of 3 s. |
 | On a line of several Gbit/s, [a node with too little CPU for the load](fast-line-outruns-a-slow-node.md) may lack a block until the load ends, or until the window has passed it. | Give it four cores, and raise `retain_blocks`. |
 | Behind a single sentry, [8 MiB blocks can be late](lone-sentry-falls-behind.md), mostly if they come more often than every 2 s. | Give a hidden producer more sentries. |
 | A hidden member [gets a block late if all its sentries restart within 1.5 s](restarted-sentry-is-noticed-late.md). | Restart them 2 s apart. |

@@ -1,6 +1,6 @@
 # V5. On a fast chain, a node that was away for less than the window loses blocks
 
-**Status:** partly fixed. **Found by:** a tester of the promises.
+**Status:** fixed. **Found by:** a tester of the promises.
 
 **How it showed.** A node was away for 115 blocks of 2 kB, at up to 18 a second and 20 % loss. It reported 25 and 19 of them as gaps in two runs on real processes, with its downlink idle. `767bc62` lost 22 in both. At 8 or 10 a second none was lost.
 
@@ -15,5 +15,6 @@ need not wait for room. Blocks stay for 2 s after they are pushed out, up to 30 
 
 **Cost.** A sole producer's nodes prune 2 s later. A returning node may fetch 3 s' worth of old blocks before the newest. A neighbour can have 32 small blocks read a second.
 
-**Still open.** A node keeps at most 32 blocks beyond the window, and one that is 290 ms away needs about 2.5 s at 20 % loss to link and fetch the first. So above about twelve blocks a second it loses
-the oldest if it was away for nearly the whole window. Raise `retain_blocks`. `a_far_node_that_was_away_for_nearly_the_window_of_a_fast_chain_loses_nothing` is expected to fail.
+**The rest.** A node keeps at most 32 blocks beyond the window, and one that is 290 ms away needs about 2.5 s at 20 % loss to link and fetch the first. So above about twelve blocks a second it still lost
+the oldest if it was away for nearly the whole window. Pruned blocks now [linger in memory](../lingering.md), and the returning node's watermark counts files.
+`a_far_node_that_was_away_for_nearly_the_window_of_a_fast_chain_loses_nothing` plays ten seeds. That entry has the cost and the bounds.

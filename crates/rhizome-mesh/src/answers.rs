@@ -18,7 +18,7 @@ use rhizome_wire::wire::{Feedback, Frame, Name, Names, NamesRequest, Phase, Post
 use crate::limits::Limits;
 use crate::table::{Entry, Role, Table};
 
-/// Sends a neighbour the headers that are listed for these heights.
+/// Sends a neighbour the headers that are listed or linger for these heights.
 pub fn headers<B: Backend>(
     now: Time,
     to: Sender,
@@ -26,10 +26,14 @@ pub fn headers<B: Backend>(
     (table, transfers): (&Table, &Transfers<B>),
     uplink: &mut Uplink,
 ) {
-    for entry in heights.iter().filter_map(|&height| table.listed(height)) {
-        if uplink.allow_reply(now, to.slot) {
-            let age = entry.block(transfers).and_then(|block| block.announced_age(now));
-            uplink.queue_control(to.id, &Frame::Header { age, header: entry.header.as_bytes() });
+    for &height in heights {
+        let entry = table.listed(height);
+        let lingering = table.lingering_at(height).map(|block| &block.header);
+        if let Some(header) = entry.map(|entry| &entry.header).or(lingering)
+            && uplink.allow_header(now, to.slot)
+        {
+            let age = entry.and_then(|entry| entry.block(transfers)?.announced_age(now));
+            uplink.queue_control(to.id, &Frame::Header { age, header: header.as_bytes() });
         }
     }
 }
@@ -114,7 +118,7 @@ pub fn held_at(height: Height, limits: &Limits, table: &Table) -> Option<BlockHa
 }
 
 /// Answers feedback on a block that has no transfer. Returns the block's header if the neighbour
-/// requests any of it and the disk has it.
+/// requests any of it and it is on offer.
 pub fn feedback<'a, B: Backend>(
     now: Time,
     from: Sender,
@@ -123,17 +127,19 @@ pub fn feedback<'a, B: Backend>(
     around: &Neighbourhood,
     uplink: &mut Uplink,
 ) -> Option<&'a SignedHeader> {
-    let entry = table.listed(feedback.height)?;
-    let (header, geometry) = (&entry.header, entry.header.fields().geometry);
+    let (header, role, is_held) = match table.listed(feedback.height) {
+        Some(entry) => (&entry.header, entry.role, entry.is_held()),
+        None => (&table.lingering_at(feedback.height)?.header, Role::Unlisted, true),
+    };
+    let geometry = header.fields().geometry;
     if header.tag() != feedback.tag {
         // The neighbour has another header for this height. Send it this node's, so that it has
         // evidence of the conflict.
         headers(now, from, &[feedback.height], (table, transfers), uplink);
-    } else if entry.role == Role::Cancelled
-        && feedback.reports.iter().any(|report| report.is_requested())
+    } else if role == Role::Cancelled && feedback.reports.iter().any(|report| report.is_requested())
     {
         cancellation(now, from.slot, header, around, uplink);
-    } else if entry.is_held() && feedback.generations().end <= geometry.generations() {
+    } else if is_held && feedback.generations().end <= geometry.generations() {
         let reports = feedback.generations().zip(&feedback.reports);
         let mut sources = reports.filter(|&(generation, _)| generation < geometry.sources());
         if sources

@@ -1,13 +1,18 @@
 //! Limits on reading stored blocks back into memory for neighbours that request them.
+//!
+//! A request beyond the limits waits for its turn. If each free read went to whichever request came next, some block
+//! would lose that race until it was pruned.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rhizome_link::{Budget, PeerId, Time};
 use rhizome_multicast::slot::{Sender, Slot, Slots};
 use rhizome_overlay::MAX_NEIGHBOURS;
-use rhizome_wire::names::BlockName;
+use rhizome_wire::names::{BlockName, Height};
 
-use crate::table::WHOLE_BLOCK;
+use crate::fetcher::MAX_NOTICE;
+use crate::table::{Table, WHOLE_BLOCK, retention};
 
 /// With this many blocks being read, only a neighbour that has no read running may start one. So on a slow
 /// disk no neighbour can keep the others from theirs.
@@ -15,18 +20,73 @@ const MAX_LOADS: usize = 4;
 /// How many blocks may be read for one neighbour in a second. Small ones count [in part](WHOLE_BLOCK), or a
 /// node with few neighbours could not catch up with a fast chain.
 const LOADS_PER_SECOND: u32 = 8;
+/// Each pruned block allows every neighbour this many more reads, so that catch-up outruns any chain.
+const LOADS_PER_PRUNING: usize = 2;
+/// The most requests that wait for one neighbour. An honest one fetches fewer blocks at once.
+const MAX_WAITING: usize = 128;
+/// A request that is not repeated within this time has been served elsewhere.
+const REPEATED_WITHIN: Duration = Duration::from_secs(1);
+
+struct Request {
+    name: BlockName,
+    generations: usize,
+    asker: Sender,
+    repeated_at: Time,
+}
 
 #[derive(Default)]
 pub(crate) struct Loads {
     /// The blocks that are being read, and for whom.
     running: BTreeMap<BlockName, PeerId>,
     budgets: Slots<Budget>,
+    /// Each neighbour's requests, in the order in which they first came.
+    waiting: BTreeMap<Slot, Vec<Request>>,
+    /// The blocks up to this height are about to be pruned. They go first, from the oldest up.
+    expiring_to: Height,
 }
 
 impl Loads {
     pub fn join(&mut self, slot: Slot) {
         let parts = LOADS_PER_SECOND * WHOLE_BLOCK as u32;
         self.budgets.insert(slot, Budget::per_second(parts, parts));
+        self.waiting.remove(&slot);
+    }
+
+    /// Takes in a request for a block of so many `generations`, for [`Self::poll_begun`].
+    pub fn request(&mut self, now: Time, name: BlockName, generations: usize, asker: Sender) {
+        let waiting = self.waiting.entry(asker.slot).or_default();
+        if let Some(request) = waiting.iter_mut().find(|request| request.name == name) {
+            request.repeated_at = now;
+        } else if waiting.len() < MAX_WAITING && !self.running.contains_key(&name) {
+            waiting.push(Request { name, generations, asker, repeated_at: now });
+        }
+    }
+
+    /// The next requested block for which the disk should be asked now, and for whom.
+    pub fn poll_begun(&mut self, now: Time) -> Option<(BlockName, Slot)> {
+        let later = self.expiring_to.plus(1);
+        let firsts = Vec::from_iter(self.waiting.values().filter_map(|waiting| {
+            let first = waiting.iter().min_by_key(|request| request.name.height.min(later))?;
+            Some((first.name, first.generations, first.asker))
+        }));
+        (firsts.into_iter())
+            .find(|&(name, generations, asker)| self.begin(now, name, generations, asker))
+            .map(|(name, _, asker)| (name, asker.slot))
+    }
+
+    pub fn handle_upkeep(&mut self, now: Time, table: &Table) {
+        self.waiting.retain(|_, waiting| {
+            waiting.retain(|request| now - request.repeated_at < REPEATED_WITHIN);
+            !waiting.is_empty()
+        });
+        self.expiring_to = retention::pruned_within(table, MAX_NOTICE).unwrap_or(Height::ZERO);
+    }
+
+    /// The floor has passed a block of so many `generations`.
+    pub fn handle_pruned(&mut self, generations: usize) {
+        for (_, budget) in self.budgets.iter_mut() {
+            (0..LOADS_PER_PRUNING * generations.min(WHOLE_BLOCK)).for_each(|_| budget.give_back());
+        }
     }
 
     /// Whether the disk should be asked for a block now, which has at most so many `generations`.
@@ -39,6 +99,9 @@ impl Loads {
             && self.budgets.get_mut(asker.slot).is_some_and(|budget| take(budget, now, parts));
         if is_begun {
             self.running.insert(name, asker.id);
+            for waiting in self.waiting.values_mut() {
+                waiting.retain(|request| request.name != name);
+            }
         }
         is_begun
     }
@@ -62,7 +125,6 @@ fn take(budget: &mut Budget, now: Time, parts: u32) -> bool {
 #[cfg(test)]
 mod tests {
     use rhizome_multicast::fixtures::{at, peer};
-    use rhizome_wire::names::Height;
 
     use super::*;
 

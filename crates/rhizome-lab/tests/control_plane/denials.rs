@@ -4,7 +4,7 @@ use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{BlockHash, BlockName, Height, Member, NoBlock};
 
 use crate::chain;
-use crate::net::{Net, TURNS, members, pin, roster};
+use crate::net::{Disk, Net, TURNS, members, pin, roster};
 
 /// Four witnesses, of which node 0 produces. Node 4 follows node 1, and node 5 follows node 4.
 fn staked(stakes: [u64; 4]) -> Net {
@@ -113,8 +113,8 @@ fn calls_that_overlap_each_get_a_denial_of_their_own() {
 }
 
 /// The producer and node 1 promise to confirm nothing at 4 to 9. The producer then loses its disk, and its promise.
-#[test]
-fn one_empty_disk_of_four_makes_no_gap_silent() {
+/// The cut heals so long after the chain has passed those heights, and each must then be `is_told` at the far side.
+fn heal_under_a_lost_promise(after_ms: u64, is_told: impl Fn(&Disk, u64) -> bool) {
     let mut net = staked([30, 30, 20, 20]);
     net.start_all();
     chain(&mut net, 1..=3, 500, &[]);
@@ -127,12 +127,19 @@ fn one_empty_disk_of_four_makes_no_gap_silent() {
     chain(&mut net, 4..=9, 200, &[]);
     assert!(net.confirm(0, 9).is_safe());
     chain(&mut net, 11..=200, 50, &[]);
-    net.run(5000);
+    net.run(after_ms);
     set_side(&mut net, 0..6, 0);
     for node in [1, 4, 5] {
         assert!(net.run_until(60_000, |net| net.nodes[node].disk.floor > 10), "node {node} waits");
-        assert!((4..=9).all(|height| net.nodes[node].disk.is_gap(height)), "a gap is silent");
+        assert!((4..=9).all(|height| is_told(&net.nodes[node].disk, height)), "a gap is silent");
     }
+}
+
+#[test]
+fn one_empty_disk_of_four_makes_no_gap_silent() {
+    heal_under_a_lost_promise(15_000, Disk::is_gap);
+    // So soon, the pruned blocks are still on offer.
+    heal_under_a_lost_promise(5000, |disk, at| disk.is_gap(at) != disk.delivered.contains_key(&at));
 }
 
 /// Node 1 and its followers keep 32 blocks, and so have too many long before the producer is busy.

@@ -296,9 +296,7 @@ fn a_node_that_was_away_for_less_than_the_window_of_a_fast_chain_loses_nothing()
     return_to_a_fast_chain(115, 1);
 }
 
-/// Open: see `journal/bugs/v05-fast-chain-outruns-catch-up.md`.
 #[test]
-#[should_panic(expected = "blocks were lost")]
 fn a_far_node_that_was_away_for_nearly_the_window_of_a_fast_chain_loses_nothing() {
     (1..=10).for_each(|seed| return_to_a_fast_chain(125, seed));
 }
@@ -334,9 +332,7 @@ fn a_fast_chain_leaves_at_most_160_files_on_a_disk() {
     assert!(most <= 160, "a node had {most} files");
 }
 
-/// Open: see `journal/bugs/files-outlast-their-pruning.md`.
 #[test]
-#[should_panic(expected = "a node had 16")]
 fn so_it_does_while_a_neighbour_catches_up() {
     let most = most_files_on_a_fast_chain(125);
     assert!(most <= 160, "a node had {most} files");
@@ -473,9 +469,7 @@ fn a_host_gets_its_next_early_block_from_a_backlist() {
 }
 
 /// The window has 7 s to spare, and the follower catches up three times as fast as the chain moves.
-/// Open: see `journal/bugs/st2-returning-follower-loses-blocks.md`.
 #[test]
-#[should_panic = "the follower has lost blocks that its pin held"]
 fn a_follower_that_was_away_for_less_than_a_long_window_loses_nothing() {
     let mut net = Net::new(5, roster(members(4, 1), TURNS));
     net.nodes.iter_mut().for_each(|node| (node.delay_ms, node.config.retain_blocks) = (0, 1024));

@@ -38,6 +38,7 @@ impl<B: Backend> Mesh<B> {
                     tracing::warn!(from, to, "the watermark has passed these heights undelivered");
                     self.multicast.out.counters.misses += 1;
                 }
+                table::Change::Pruned(generations) => self.loads.handle_pruned(generations),
                 table::Change::Live(id, born) => self.go_live(now, id, born),
                 table::Change::Closed(id) => self.producer.handle_closed(id),
                 table::Change::Conflict(first, second) => self.handle_rival_header(&first, &second),
@@ -180,8 +181,7 @@ impl<B: Backend> Mesh<B> {
             self.search(now, name);
         }
         let Mesh { table, inventories, .. } = self;
-        let Multicast { transfers, around, out: Output { uplink, events, .. }, .. } =
-            &mut self.multicast;
+        let Multicast { transfers, around, out: Output { uplink, .. }, .. } = &mut self.multicast;
         // Whoever asks by hash cannot wait for a stranded block's turn.
         if sought.is_none()
             && self.producer.handle_feedback(
@@ -200,10 +200,11 @@ impl<B: Backend> Mesh<B> {
                 || self.searches.contains(transfer.block().header().name())
         }) else {
             let stored = answers::feedback(now, from, feedback, (table, transfers), around, uplink);
-            let read = stored.filter(|header| {
-                self.loads.begin(now, header.name(), header.fields().geometry.sources(), from)
-            });
-            return events.extend(read.map(|header| Event::Load { name: header.name() }));
+            if let Some(header) = stored {
+                self.loads.request(now, header.name(), header.fields().geometry.sources(), from);
+                self.begin_loads(now);
+            }
+            return;
         };
         let block = transfer.block();
         if feedback.generations().end > block.geometry().generations() && !block.is_growing() {
@@ -221,6 +222,20 @@ impl<B: Backend> Mesh<B> {
         }
         if waits == Some(true) {
             self.multicast.intake.hurry();
+        }
+    }
+
+    /// Reads the blocks that neighbours have requested, as far as their turns have come.
+    fn begin_loads(&mut self, now: Time) {
+        while let Some((name, asker)) = self.loads.poll_begun(now) {
+            if name.height > self.table.floor() {
+                self.multicast.out.events.push_back(Event::Load { name });
+                continue;
+            }
+            self.loads.end(name);
+            if let Some(block) = self.table.lingering_at(name.height).cloned() {
+                self.table.load(now, block, Some(asker), &mut self.multicast);
+            }
         }
     }
 
@@ -297,17 +312,20 @@ impl<B: Backend> Mesh<B> {
         let is_sought = self.searches.handle_loaded(now, name, delivered) || is_new;
         let is_held = self.table.check_held(now, name, stored.as_ref(), &mut self.multicast);
         let is_resent = self.producer.handle_loaded(name);
+        let is_to_linger = self.table.lingering.handle_loaded(now, name, stored.as_ref());
         match stored {
             Some(block) if is_held && is_resent => {
                 self.open_own(now, block.header.clone(), block.bytes());
                 self.handle_saved(now, name.height, true);
             }
+            Some(_) if is_to_linger && is_held && asker.is_none() && !is_sought => {}
             // A wanted block that the host has after all goes through `Event::Complete`, and is held.
             Some(block) if is_held || is_sought || self.table.wants(&block.header) => {
                 self.table.load(now, block, asker, &mut self.multicast)
             }
             _ => {}
         }
+        self.begin_loads(now);
         self.search(now, name);
     }
 
@@ -326,6 +344,10 @@ impl<B: Backend> Mesh<B> {
         let Mesh { table, multicast, .. } = self;
         table.expire(now, |name| self.searches.needs_transfer(now, name), multicast);
         table.trim(now, &self.inventories, multicast);
+        let to_linger = table.review_lingering(now, &self.inventories);
+        multicast.out.events.extend(to_linger.into_iter().map(|name| Event::Load { name }));
+        self.loads.handle_upkeep(now, table);
+        self.begin_loads(now);
         self.follow_table(now);
     }
 

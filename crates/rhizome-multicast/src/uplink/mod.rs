@@ -117,6 +117,8 @@ struct Outlet {
     limit: Option<Pacer>,
     /// Limits the rate of control frames that are sent in reply to the neighbour's.
     replies: Budget,
+    /// The same for headers. The ranks of many small fetches would leave a returning node none.
+    headers: Budget,
     /// Limits the rate of generations that it is sent once it has taken far more of a block than it
     /// can need.
     rations: Budget,
@@ -162,6 +164,7 @@ impl Uplink {
             queue: Queue::default(),
             limit: None,
             replies: Budget::per_second(500, 200),
+            headers: Budget::per_second(400, 200),
             rations: Budget::per_second(16, 256),
             background_at: Time::ZERO,
             feedback_at: Time::ZERO,
@@ -224,6 +227,11 @@ impl Uplink {
     /// fill this node's uplink.
     pub fn allow_reply(&mut self, now: Time, slot: Slot) -> bool {
         self.links.get_mut(slot).is_some_and(|link| link.replies.take(now))
+    }
+
+    /// The same for a header.
+    pub fn allow_header(&mut self, now: Time, slot: Slot) -> bool {
+        self.links.get_mut(slot).is_some_and(|link| link.headers.take(now))
     }
 
     /// Whether a neighbour that has had too much of a block may have one more generation now.
