@@ -17,6 +17,8 @@ pub const EARLY_BLOCKS: usize = 64;
 /// The most blocks that are kept below the newest [`Config::retain_blocks`], while those are still
 /// spreading, or a node that is catching up has yet to get them.
 pub const SPREADING_BLOCKS: usize = 32;
+/// The places for blocks that came by hash. The only block of a height that has a header takes none.
+pub const RIVAL_PLACES: usize = 32;
 
 /// How many blocks that are not entered each producer may have, whatever the others do. The shares make
 /// two windows and the early places, so that one window counts before they are used up.
@@ -126,7 +128,7 @@ impl Config {
         self.retain_blocks + SPREADING_BLOCKS
     }
 
-    /// The most blocks that the mesh has a node keep, at one a height. Under any roster a host can give
+    /// The most blocks that the mesh has a node keep. Under any roster a host can give
     /// positions and then fall behind, and any public member may become a witness.
     pub fn most_blocks_kept(&self) -> usize {
         let producers = self.roster.producers().len();
@@ -135,7 +137,12 @@ impl Config {
         let is_public = self.roster.standing_of(&self.identity.key()) == Standing::Public;
         let inherited = if is_public { 2 * self.retain_blocks + EARLY_BLOCKS } else { 0 };
         let witnessed = self.retain_blocks + EARLY_BLOCKS;
-        self.usual_blocks_kept() + unentered + witnessed + inherited
+        self.usual_blocks_kept() + unentered + witnessed + inherited + self.most_rivals()
+    }
+
+    /// The most blocks that are kept because they came by hash, with or without a [place](RIVAL_PLACES).
+    pub fn most_rivals(&self) -> usize {
+        RIVAL_PLACES + self.usual_blocks_kept()
     }
 
     /// The room beside a producer's window for its blocks that were never confirmed. All that it can accept during one

@@ -19,8 +19,8 @@ use crate::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 /// At a block every two seconds, an hour of a relay's log and 40 minutes of a producer's.
 pub const RECORDS_KEPT: u64 = 4096;
 
-/// The most blocks that are kept beside their heights' own. More are handed to the caller alone.
-pub(super) const MAX_RIVALS: usize = 32;
+/// The most rivals of one height. The mesh bounds those of all heights.
+const MAX_RIVALS: usize = 32;
 
 /// The ledger does not allow this header at its height.
 #[derive(Debug, PartialEq, Eq)]
@@ -211,7 +211,7 @@ impl Ledger {
     pub fn admits_rival(&self, header: &Header) -> bool {
         self.find(header.name()).is_none()
             && header.height > self.floor()
-            && self.rivals.len() < MAX_RIVALS
+            && self.rivals().filter(|rival| rival.height == header.height).count() < MAX_RIVALS
             && header.fits_a_record()
     }
 

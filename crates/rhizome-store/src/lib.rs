@@ -95,8 +95,8 @@ pub use self::record::{Fact, Header, Label, Segment};
 use self::reserve::Reserve;
 use self::segments::Segments;
 
-/// The most blocks that a store keeps beside the window: rivals, and those that are set aside.
-pub const MAX_EXTRA_BLOCKS: usize = ledger::MAX_RIVALS + set_aside::PLACES;
+/// The most blocks that a store keeps beside the window, which are set aside.
+pub const MAX_EXTRA_BLOCKS: usize = set_aside::PLACES;
 
 const BLOCKS: &str = "blocks";
 const EVIDENCE: &str = "evidence";

@@ -10,16 +10,11 @@ use tokio::sync::broadcast::{self, error::RecvError};
 use crate::config::DEFAULT_RETAIN_BLOCKS;
 use crate::{Holdings, Host, Mesh, Remote, StartError, TransportConfig, cut_offs};
 
-/// The most blocks of other producers that are kept besides one for each height of the window. More are handed to
-/// the caller alone.
-const MAX_RIVALS: usize = 32;
-
 /// The [`Host`] of [`Transport::start`](crate::Transport::start). It remembers only its cut-offs across restarts.
 pub struct Memory {
     remote: Remote<Memory>,
     key: PublicKey,
-    /// The blocks, each with whether it is a rival.
-    blocks: BTreeMap<BlockName, (Block, bool)>,
+    blocks: BTreeMap<BlockName, Block>,
     /// The highest height that has been pruned.
     floor: Height,
     delivered: u64,
@@ -111,27 +106,11 @@ impl Memory {
     }
 
     fn get(&self, name: BlockName) -> Option<Block> {
-        self.blocks.get(&name).map(|(block, _)| block.clone())
+        self.blocks.get(&name).cloned()
     }
 
-    /// Takes a block that came by hash. The only block of a listed height takes no rival's place.
-    fn deliver_fetched(&mut self, block: Block, mesh: &Mesh) {
-        let name = block.name();
-        // The mesh bounds the heights that it lists, and a program that syncs may fetch any number of others.
-        let is_rival = mesh.header(name.height).is_none()
-            || self.blocks.keys().any(|kept| kept.height == name.height);
-        // This node's own rival may have no other copy, and only its program can make one.
-        let is_foreign = |block: &Block| block.header.fields().producer != self.key;
-        let rivals =
-            self.blocks.values().filter(|(block, is_rival)| *is_rival && is_foreign(block));
-        let has_place = !is_rival || !is_foreign(&block) || rivals.count() < MAX_RIVALS;
-        if has_place && !self.blocks.contains_key(&name) {
-            self.deliver(block, is_rival);
-        }
-    }
-
-    fn deliver(&mut self, block: Block, is_rival: bool) {
-        if self.blocks.insert(block.name(), (block.clone(), is_rival)).is_none() {
+    fn deliver(&mut self, block: Block) {
+        if self.blocks.insert(block.name(), block.clone()).is_none() {
             self.delivered += 1;
             self.emit(Event::Delivered(block));
         }
@@ -196,11 +175,11 @@ impl Host for Memory {
             FromMesh::Complete { block, .. } => {
                 let height = block.header.height();
                 self.remote.tell(move |driver| driver.handle_stored(height, true));
-                self.deliver(block, false);
+                self.deliver(block);
             }
             FromMesh::Rival(block) => {
                 mesh.handle_rival_stored(now, block.name(), true);
-                self.deliver_fetched(block, mesh);
+                self.deliver(block);
             }
             FromMesh::Prune { height, last_block } => self.prune(height, last_block),
             FromMesh::Disputed { height, hashes } => self.emit(Event::Disputed { height, hashes }),

@@ -189,9 +189,7 @@ fn a_block_that_is_published_again_is_not_delivered_after_a_rival_that_came_unas
     assert!(net.mesh(0).holds(own.name()));
 }
 
-/// Open: see `journal/bugs/sd6-lost-file-of-a-rival-is-never-fetched.md`.
 #[test]
-#[should_panic = "the rival's file is not back"]
 fn the_lost_file_of_a_confirmed_rival_is_fetched_again() {
     let mut net = with_a_store();
     cut_off(&mut net, [1, 6]);
@@ -210,9 +208,7 @@ fn the_lost_file_of_a_confirmed_rival_is_fetched_again() {
     assert!(is_back, "the rival's file is not back");
 }
 
-/// Open: see `journal/bugs/ld11-33rd-rival-cancels-the-confirmed-block.md`.
 #[test]
-#[should_panic = "the node delivers no block at that height"]
 fn a_rival_for_which_the_store_has_no_room_keeps_no_confirmed_block_out() {
     let mut net = with_a_store();
     let judge = |header: &Header| {
@@ -238,6 +234,26 @@ fn a_rival_for_which_the_store_has_no_room_keeps_no_confirmed_block_out() {
     net.run(60_000);
     assert_eq!(net.undelivered(6, [39, 41]), 0);
     assert_eq!(net.undelivered(6, [40]), 0, "the node delivers no block at that height");
+}
+
+/// The host takes every rival for stored, as a transport does.
+#[test]
+fn a_node_is_not_ready_by_a_block_that_it_has_only_handed_over() {
+    let mut net = Net::new(7, staked(7, 0..6));
+    net.start_all();
+    net.mesh(6).set_judge(Arc::new(|_: &Header| Admission::Later));
+    confirm_all(&mut net, 1..=33);
+    for height in 1..=33 {
+        let put_off = name(&net, 0, height);
+        fetch(&mut net, put_off);
+    }
+    assert!(!net.run_until(20_000, |net| net.is_ready(6)), "it is ready without block 33");
+    assert_eq!(net.nodes[6].disk.archive.len(), 32);
+    net.mesh(6).set_judge(Arc::new(|_: &Header| Admission::Relay));
+    let now = net.now;
+    net.mesh(6).reconsider_headers(now);
+    assert!(net.run_until(20_000, |net| net.is_ready(6)));
+    assert_eq!(net.undelivered(6, 1..=33), 0);
 }
 
 /// Seven members, of which two may sign any height. Node 6 is no witness, and keeps its blocks as a real node does.

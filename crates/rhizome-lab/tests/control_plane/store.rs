@@ -271,7 +271,7 @@ impl Process<'_> {
         let block = self.disk.file(name).filter(|_| self.now >= self.store.fails_reads_until);
         let is_own =
             self.disk.ledger.delivered(name.height.0).is_some_and(|own| own.hash == name.hash);
-        if is_own || self.disk.ledger.inherited(name).is_some() {
+        if is_own || self.disk.ledger.inherited(name).or(self.disk.ledger.rival(name)).is_some() {
             if self.now >= self.store.fails_reads_until {
                 self.mesh.set_lost(name, block.is_none());
             }
@@ -311,7 +311,9 @@ impl Process<'_> {
             store.list_at = *now + LIST_EVERY;
             let has_vanished =
                 |name: &BlockName| !disk.has_file(*name) && !store.unsound.contains_key(name);
-            to_read.extend(delivered(ledger).map(Header::name).filter(has_vanished));
+            to_read.extend(
+                delivered(ledger).chain(ledger.rivals()).map(Header::name).filter(has_vanished),
+            );
         }
         let unread = store.unsound.iter().rfind(|(_, condition)| **condition == Condition::Unread);
         to_read.extend(unread.map(|(&name, _)| name));

@@ -8,26 +8,39 @@
 //! - So a height's first rival is all that the host gets there. The node lacks the height until the host has stored a
 //!   rival, and seeks the block again after each failed write.
 //! - A block that this node has signed, or that the host is storing, is delivered in any case. So a rival waits for it.
+//! - The host keeps every rival that it is handed. One for which there is [no room](Table::has_room_for) goes to the
+//!   caller alone, and leaves no trace here.
+//! - A rival whose file is lost is sought again until its height closes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
+use rhizome_multicast::config::RIVAL_PLACES;
 use rhizome_multicast::time::FIRST_BACKOFF;
 use rhizome_multicast::transfer::{Assembly, Stage, Transfer};
 use rhizome_multicast::transfers::Transfers;
+use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockName, Height};
 
 use super::Table;
 
-/// The lowest are forgotten first. No host's window has nearly as many heights.
-const MAX_RIVALS: usize = 4096;
+/// The most requests that are remembered. The lowest are forgotten first.
+const MAX_ASKED: usize = 4096;
 const MAX_DOUBLINGS: u32 = 5;
+/// Nobody else may have a lost rival, and each search for it floods the mesh.
+const MAX_DOUBLINGS_IF_LOST: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Rivals {
     handed: BTreeSet<BlockName>,
+    /// The bound on those.
+    most: usize,
+    /// Those that this node has signed. They may have no other copy, and only its own host can make one.
+    own: BTreeSet<BlockName>,
+    /// Those whose files are missing or wrong, each with the time of the next search and the number so far.
+    lost: BTreeMap<BlockName, (Time, u32)>,
     /// The blocks that the host has asked for by hash, which may follow a rival.
     asked: BTreeSet<BlockName>,
     unstored: BTreeMap<Height, Unstored>,
@@ -43,12 +56,15 @@ struct Unstored {
 }
 
 impl Rivals {
-    pub fn new(recovered: &[BlockName]) -> Rivals {
-        Rivals { handed: recovered.iter().copied().collect(), ..Rivals::default() }
+    pub fn new(recovered: &[BlockName], most: usize) -> Rivals {
+        Rivals { handed: recovered.iter().copied().collect(), most, ..Rivals::default() }
     }
 
     pub fn record_request(&mut self, name: BlockName) {
-        insert(&mut self.asked, name);
+        self.asked.insert(name);
+        if self.asked.len() > MAX_ASKED {
+            self.asked.pop_first();
+        }
     }
 
     pub fn was_asked_for(&self, name: BlockName) -> bool {
@@ -56,19 +72,30 @@ impl Rivals {
     }
 
     /// Takes in a block that the host is handed.
-    pub fn record_handed(&mut self, name: BlockName) {
+    pub fn record_handed(&mut self, name: BlockName, is_own: bool) {
         if !self.has_any(name.height) {
             self.unstored.insert(name.height, Unstored { name, retry_at: None, retries: 0 });
         } else if let Some(unstored) = self.unstored_mut(name) {
             unstored.retry_at = None;
         }
-        insert(&mut self.handed, name);
+        self.handed.insert(name);
+        self.own.extend(is_own.then_some(name));
+    }
+
+    /// Records whether a read has found a block's file missing or wrong.
+    pub fn set_lost(&mut self, name: BlockName, is_lost: bool) {
+        if is_lost && self.handed.contains(&name) {
+            self.lost.entry(name).or_default();
+        } else {
+            self.lost.remove(&name);
+        }
     }
 
     /// Takes in whether the host has stored a block.
     pub fn handle_stored(&mut self, now: Time, name: BlockName, stored: bool) {
         if stored {
             self.unstored.remove(&name.height);
+            self.lost.remove(&name);
         } else if let Some(unstored) = self.unstored_mut(name) {
             unstored.retry_at = Some(now + unstored.backoff());
         }
@@ -81,7 +108,7 @@ impl Rivals {
 
     /// Forgets the closed heights, up to the `floor`. Gives the blocks that are to be sought again.
     pub fn poll_retries(&mut self, now: Time, floor: Height) -> Vec<BlockName> {
-        for names in [&mut self.handed, &mut self.asked] {
+        for names in [&mut self.handed, &mut self.own, &mut self.asked] {
             while names.first().is_some_and(|name| name.height <= floor) {
                 names.pop_first();
             }
@@ -94,6 +121,12 @@ impl Rivals {
                 unstored.retry_at = Some(now + unstored.backoff());
                 due.push(unstored.name);
             }
+        }
+        self.lost.retain(|name, _| name.height > floor);
+        for (&name, (at, searches)) in self.lost.iter_mut().filter(|(_, (at, _))| *at <= now) {
+            *searches += 1;
+            *at = now + FIRST_BACKOFF * (1 << MAX_DOUBLINGS_IF_LOST.min(*searches));
+            due.push(name);
         }
         due
     }
@@ -125,6 +158,34 @@ impl Unstored {
 }
 
 impl Table {
+    /// Whether the host may be handed this rival.
+    pub(super) fn has_room_for(&self, header: &SignedHeader) -> bool {
+        let (Rivals { handed, own, most, .. }, new) = (&self.rivals, header.name());
+        let takes_place = |name: &&BlockName| {
+            self.listed(name.height).is_none_or(|entry| {
+                if entry.is_with_host() {
+                    entry.header.name() != **name
+                } else {
+                    self.rivals.any(name.height).is_some_and(|first| first != **name)
+                }
+            })
+        };
+        let has_place = !takes_place(&&new)
+            || handed.difference(own).filter(takes_place).count() < RIVAL_PLACES;
+        handed.contains(&new)
+            || self.is_own(header)
+            || has_place && handed.len() - own.len() < *most
+    }
+
+    /// Whether the host has stored this block as a rival, has lost its file, and has not cancelled it since. One that
+    /// has become its height's own is fetched again like any other.
+    pub fn is_lost_rival(&self, name: BlockName) -> bool {
+        let listed = self.listed(name.height).filter(|entry| entry.header.name() == name);
+        self.rivals.lost.contains_key(&name)
+            && listed.is_none_or(|entry| !entry.is_delivered)
+            && !self.cancelled.contains(&name)
+    }
+
     /// Whether another block at this one's height is on its way to the host, and must get there first.
     pub fn must_wait<B: Backend>(&self, name: BlockName, transfers: &Transfers<B>) -> bool {
         let is_due = |block: &Assembly<B>| {
@@ -163,11 +224,4 @@ impl Table {
 fn at(names: &BTreeSet<BlockName>, height: Height) -> impl Iterator<Item = BlockName> {
     let above = names.range(BlockName { height, hash: [0; 32].into() }..);
     above.copied().take_while(move |name| name.height == height)
-}
-
-fn insert(names: &mut BTreeSet<BlockName>, name: BlockName) {
-    names.insert(name);
-    if names.len() > MAX_RIVALS {
-        names.pop_first();
-    }
 }

@@ -27,6 +27,7 @@ impl Table {
     /// Records whether a read has found a block's file missing or wrong.
     pub fn set_lost(&mut self, name: BlockName, is_lost: bool) {
         self.inherited.set_lost(name, is_lost);
+        self.rivals.set_lost(name, is_lost);
         if let Some(entry) =
             self.listed_mut(name.height).filter(|entry| entry.header.name() == name)
         {
