@@ -321,20 +321,14 @@ pub enum Event {
     /// The host has released all of this node's own blocks up to this height. Storing that
     /// needs no sync: with an older height, the host only asks again about more blocks after a start.
     Released(Height),
-    /// Keep a durable copy of this stored block that no [`Event::Prune`] removes, and then call `release`. Only the
-    /// host's own call to `set_aside` causes this.
-    SetAside {
-        /// The block.
-        name: BlockName,
-        /// Most witnesses have stored the block, so its copy may give way to others.
-        is_spread: bool,
-    },
-    /// Like [`SetAside`](Event::SetAside), for a block of this node's own that it no longer tries to get confirmed.
-    /// Only the host's own call to `abandon` causes this.
+    /// Keep this stored block so that no [`Event::Prune`] removes it, durably, and then call `release`. Only the host's
+    /// own call to `abandon` causes this.
     Abandon {
         /// The block.
         name: BlockName,
-        /// The bytes that all such blocks may take. The oldest give way.
+        /// Most witnesses have stored the block or have turned it down, so it may give way to others.
+        is_spare: bool,
+        /// The bytes that all abandoned blocks may take before spare ones give way.
         room: usize,
     },
     /// The rates to start from at the next start.

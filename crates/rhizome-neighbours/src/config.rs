@@ -147,10 +147,14 @@ impl Config {
 
     /// The room beside a producer's window for its blocks that were never confirmed. All that it can accept during one
     /// partition fit.
+    pub fn room_to_abandon(&self) -> usize {
+        self.usual_blocks_kept() * self.roster.max_block_size()
+    }
+
+    /// The most that those take of the disk. Once they fill their room, a window of accepted blocks may still follow.
     pub fn most_bytes_abandoned(&self) -> usize {
         // A block's file has its manifests too.
-        let file = self.roster.max_block_size() / 16 * 17 + 4096;
-        (self.retain_blocks + SPREADING_BLOCKS) * file
+        2 * self.room_to_abandon() / 16 * 17
     }
 
     /// How many nodes this node could ever take a block from.

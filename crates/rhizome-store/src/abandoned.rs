@@ -1,10 +1,13 @@
-//! This node's own blocks that will not be confirmed. They outlast their pruning, and are served by hash.
+//! Blocks that this producer no longer tries to get confirmed. They outlast their pruning, and are served by hash.
 //!
 //! The block's file stays where it is, and a mark `blocks/HEIGHT-HASH.abandoned` keeps it from being removed. The
 //! watermark waits for that mark, which therefore needs no read of the block and next to no space. A mark is laid out
-//! like a block that is [set aside](super::set_aside), with the block's length in place of its bytes.
+//! like a [copy](super::set_aside), with the block's length in place of its bytes.
 //!
-//! Invariant: the node removes a mark only when higher abandoned blocks need its room.
+//! A block is *spare* if most witnesses have stored it, or have seen it and turned it down. Its mark ends in `.spare`.
+//!
+//! Invariant: the node removes only spare blocks. Once the others [fill their room](Store::has_room_to_abandon), it
+//! accepts no new block.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,77 +15,116 @@ use std::sync::atomic::Ordering;
 
 use bytes::{Buf, Bytes};
 use rhizome_mesh::BlockName;
-use tracing::warn;
 
 use super::{BLOCKS, Header, ReadError, Store, blocks, rivals, set_aside};
 
-const ENDING: &str = ".abandoned";
 /// Bounds the number of files, however small the blocks are.
-const MAX_BLOCKS: usize = 4096;
+const MAX_BLOCKS: usize = 16_384;
+/// The same for spare blocks.
+const MAX_SPARE: usize = 1024;
 const MAX_MARK_BYTES: usize = 4096;
 
-/// The blocks that are marked among these files, by height.
-fn marked(files: &[(String, u64)]) -> BTreeMap<u64, BlockName> {
-    let stems = files.iter().filter_map(|(file, _)| file.strip_suffix(ENDING));
-    stems.filter_map(rivals::parse_file_name).map(|name| (name.height.0, name)).collect()
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Mark {
+    name: BlockName,
+    is_spare: bool,
+    /// About the length of the block's file.
+    bytes: u64,
 }
 
-fn mark_name(name: BlockName) -> String {
-    rivals::file_name(name) + ENDING
+impl Mark {
+    fn file_name(&self) -> String {
+        rivals::file_name(self.name) + ending(self.is_spare)
+    }
+}
+
+fn ending(is_spare: bool) -> &'static str {
+    if is_spare { ".spare" } else { ".abandoned" }
+}
+
+/// The marks among these files, by height.
+pub(super) fn marks(files: &[(String, u64)]) -> BTreeMap<u64, Mark> {
+    let lengths = BTreeMap::from_iter(files.iter().map(|(file, len)| (file.as_str(), *len)));
+    let mark = |file: &str, is_spare| {
+        let name = rivals::parse_file_name(file.strip_suffix(ending(is_spare))?)?;
+        let bytes = lengths.get(name.height.to_string().as_str()).copied().unwrap_or(0);
+        Some((name.height.0, Mark { name, is_spare, bytes }))
+    };
+    lengths.keys().filter_map(|file| mark(file, false).or_else(|| mark(file, true))).collect()
 }
 
 impl Store {
-    /// Takes in the marks among the files of a start. The settings may have shrunk, so there stays room for the marked
-    /// blocks, or for the window if that is larger. Their sum would grow with every start.
-    pub(super) fn find_abandoned(&self, files: &[(String, u64)]) {
-        let (marked, mut abandoned, mut window) = (marked(files), 0, 0);
-        for (file, len) in files {
-            let Ok(height) = file.parse() else { continue };
-            abandoned += marked.get(&height).map_or(0, |_| *len);
-            window += self.ledger().own(height).map_or(0, |_| *len);
-        }
-        self.room_found.store(window.max(abandoned), Ordering::SeqCst);
-        *self.abandoned.lock() = marked;
-    }
-
-    /// Makes sure that no pruning removes a block, if the log has it. The lowest such blocks give way once all take
-    /// more than `room` bytes, and more than [the start found](Self::find_abandoned). Only one thread may call this.
-    pub fn keep_abandoned(&self, name: BlockName, room: usize) -> io::Result<()> {
+    /// Makes sure that no pruning removes a block, if the log has it. The lowest spare blocks give way once all take
+    /// more than `room` bytes. Only one thread may call this.
+    pub fn keep_abandoned(&self, name: BlockName, is_spare: bool, room: usize) -> io::Result<()> {
         let header = self.ledger().own(name.height.0).cloned();
         let Some(header) = header.filter(|header| header.hash == name.hash) else { return Ok(()) };
-        let size = Bytes::copy_from_slice(&(header.size as u64).to_le_bytes());
-        self.disk.replace(&mark_name(name), &set_aside::encode(header, size, &[]))?;
-        self.abandoned.lock().insert(name.height.0, name);
+        let bytes = header.size as u64;
+        // A block may be abandoned again after a restart.
+        let mark = self.mark_of(name).unwrap_or(Mark { name, is_spare, bytes });
+        let size = Bytes::copy_from_slice(&bytes.to_le_bytes());
+        self.disk.replace(&mark.file_name(), &set_aside::encode(header, size, &[]))?;
+        self.abandoned.lock().insert(name.height.0, mark);
         self.disk.sync_dir(BLOCKS)?;
-        self.limit_abandoned(self.room_found.load(Ordering::SeqCst).max(room as u64))
+        self.limit_spare(room as u64)
     }
 
-    fn limit_abandoned(&self, room: u64) -> io::Result<()> {
-        let lengths = BTreeMap::from_iter(self.disk.list(BLOCKS)?);
-        let (all, mut taken) = (self.abandoned.lock().clone(), 0);
-        for (higher, (height, name)) in all.into_iter().rev().enumerate() {
-            taken += lengths.get(&height.to_string()).unwrap_or(&0);
-            if taken > room || higher >= MAX_BLOCKS {
-                self.disk.remove(&mark_name(name))?;
-                self.abandoned.lock().remove(&height);
-                self.discard(height);
-                warn!(height, "an abandoned block has given way to newer ones");
+    fn limit_spare(&self, room: u64) -> io::Result<()> {
+        let (spare, kept): (Vec<Mark>, Vec<Mark>) =
+            self.abandoned.lock().values().partition(|mark| mark.is_spare);
+        let mut taken: u64 = kept.iter().map(|mark| mark.bytes).sum();
+        for (higher, mark) in spare.into_iter().rev().enumerate() {
+            taken += mark.bytes;
+            if taken > room || higher >= MAX_SPARE {
+                self.disk.remove(&mark.file_name())?;
+                self.forget_abandoned(mark.name.height.0);
             }
         }
         Ok(())
     }
 
-    pub(super) fn is_abandoned(&self, name: BlockName) -> bool {
-        self.abandoned.lock().get(&name.height.0) == Some(&name)
+    /// Whether the blocks that are not spare take less than `room` bytes. This does no I/O.
+    pub fn has_room_to_abandon(&self, room: usize) -> bool {
+        let marks = self.abandoned.lock();
+        let kept = marks.values().filter(|mark| !mark.is_spare).map(|mark| mark.bytes);
+        let has_room = kept.clone().count() < MAX_BLOCKS && kept.sum::<u64>() < room as u64;
+        self.lacks_room_to_abandon.store(!has_room, Ordering::SeqCst);
+        has_room
+    }
+
+    /// While there is no such room, lets go of the blocks whose marks the operator has deleted.
+    pub fn review_abandoned(&self) -> io::Result<()> {
+        if !self.lacks_room_to_abandon.load(Ordering::SeqCst) {
+            return Ok(());
+        }
+        let known = self.abandoned.lock().clone();
+        let listed = marks(&self.disk.list(BLOCKS)?);
+        for (height, mark) in known.into_iter().filter(|(height, _)| !listed.contains_key(height)) {
+            // A listing can miss a file that is being replaced.
+            let read = self.disk.read(&mark.file_name(), MAX_MARK_BYTES);
+            if read.is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+                self.forget_abandoned(height);
+            }
+        }
+        Ok(())
+    }
+
+    fn forget_abandoned(&self, height: u64) {
+        self.abandoned.lock().remove(&height);
+        self.discard(height);
+    }
+
+    pub(super) fn mark_of(&self, name: BlockName) -> Option<Mark> {
+        self.abandoned.lock().get(&name.height.0).copied().filter(|mark| mark.name == name)
     }
 
     pub(super) fn read_abandoned(
         &self,
-        name: BlockName,
+        mark: Mark,
     ) -> Result<(Header, Bytes, Vec<Bytes>), ReadError> {
-        let mark = self.disk.read(&mark_name(name), MAX_MARK_BYTES)?;
+        let file = self.disk.read(&mark.file_name(), MAX_MARK_BYTES)?;
         let (header, mut size, _) =
-            set_aside::parse(name, mark.into()).ok_or(ReadError::Damaged)?;
+            set_aside::parse(mark.name, file.into()).ok_or(ReadError::Damaged)?;
         let size = size.try_get_u64_le().map_err(|_| ReadError::Damaged)? as usize;
         let header = Header { size, ..header };
         let (bytes, manifests) = blocks::read_either(&*self.disk, &header)?;

@@ -95,7 +95,7 @@ pub use self::record::{Fact, Header, Label, Segment};
 use self::reserve::Reserve;
 use self::segments::Segments;
 
-/// The most blocks that a store keeps beside the window, which are set aside.
+/// The most copies of blocks that an earlier format has left beside the window.
 pub const MAX_EXTRA_BLOCKS: usize = set_aside::PLACES;
 
 const BLOCKS: &str = "blocks";
@@ -143,9 +143,8 @@ pub struct Store {
     rival_files: Mutex<BTreeSet<BlockName>>,
     sound_by_hash: Mutex<BTreeSet<BlockName>>,
     /// The blocks that have marks, by height. No other lock is taken while this is held.
-    abandoned: Mutex<BTreeMap<u64, BlockName>>,
-    /// The least room for abandoned blocks, in bytes.
-    room_found: AtomicU64,
+    abandoned: Mutex<BTreeMap<u64, abandoned::Mark>>,
+    lacks_room_to_abandon: AtomicBool,
     segments: Mutex<Segments>,
     evidence: Mutex<evidence::Folder>,
     /// The heights whose files may need removing once the floor has passed them.
@@ -213,7 +212,7 @@ impl Store {
             rival_files: Mutex::default(),
             sound_by_hash: Mutex::default(),
             abandoned: Mutex::default(),
-            room_found: AtomicU64::new(0),
+            lacks_room_to_abandon: AtomicBool::new(false),
             segments: Mutex::default(),
             evidence: Mutex::default(),
             leftovers: Mutex::default(),
@@ -278,7 +277,7 @@ impl Store {
             inherited.filter(is_lost).map(Header::name).collect()
         };
         self.remove_spent_rivals();
-        self.find_abandoned(&files);
+        *self.abandoned.lock() = abandoned::marks(&files);
         let lengths: BTreeMap<u64, u64> =
             files.into_iter().filter_map(|(name, len)| Some((name.parse().ok()?, len))).collect();
         self.ledger().retain_retired(|height| lengths.contains_key(&height));

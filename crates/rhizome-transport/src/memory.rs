@@ -206,7 +206,6 @@ impl Host for Memory {
             | FromMesh::Epoch(_)
             | FromMesh::Inherit { .. }
             | FromMesh::Released(_)
-            | FromMesh::SetAside { .. }
             | FromMesh::Abandon { .. }
             | FromMesh::Rates(_) => {}
         }

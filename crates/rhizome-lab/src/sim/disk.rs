@@ -102,7 +102,7 @@ impl Disk {
                 self.unlogged.insert(synced, request);
             }
             // The file is synced first. Its name then takes a sync as a record does.
-            Write::Epoch(_) | Write::SetAside { .. } | Write::Abandon { .. } => {
+            Write::Epoch(_) | Write::Abandon { .. } => {
                 self.unlogged.insert(now + self.sync, request)
             }
             Write::Note(_) => self.unlogged.insert(now, request),

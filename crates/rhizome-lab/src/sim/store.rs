@@ -258,11 +258,6 @@ impl Store {
                 self.epoch = bytes;
                 return Some(Report::EpochSaved);
             }
-            Write::SetAside { name, .. } => {
-                self.read(name)?;
-                self.set_aside.push(name);
-                return Some(Report::SetAside(name));
-            }
             Write::Abandon { name, .. } => {
                 self.set_aside.push(name);
                 return Some(Report::SetAside(name));

@@ -158,11 +158,6 @@ impl Process<'_> {
                 let block = self.read(name);
                 self.handle_loaded(name, block);
             }
-            Event::SetAside { name, .. } => {
-                let block = self.read(name)?;
-                self.disk.set_aside.insert(name, block);
-                self.mesh.release(name.height);
-            }
             Event::Abandon { name, .. } => {
                 let block = self.disk.file(name).cloned();
                 self.disk.set_aside.extend(block.map(|block| (name, block)));

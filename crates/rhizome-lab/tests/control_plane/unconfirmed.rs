@@ -164,6 +164,7 @@ fn a_block_that_the_witnesses_have_cancelled_holds_nothing_back() {
     assert_eq!(offer(&mut net, [21]), None);
     net.run(1000);
     assert_eq!((net.unconfirmed(0), net.undelivered(3, [21])), (0, 1));
+    assert_eq!(net.nodes[0].disk.abandoned, [(21, true)].into(), "it is not spare");
 }
 
 #[test]
@@ -320,6 +321,7 @@ fn assert_a_block_outlives_other_producers_blocks(is_cut_off: bool) {
     net.mesh(asker).fetch(now, name);
     net.run(6000);
     assert_eq!(net.nodes[asker].fetched, [(name, Ok(()))]);
+    assert_eq!(net.nodes[producer].disk.abandoned, [(21, false)].into(), "the only copy is spare");
 }
 
 #[test]

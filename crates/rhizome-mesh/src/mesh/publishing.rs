@@ -241,15 +241,10 @@ impl<B: Backend> Mesh<B> {
         }
     }
 
-    /// Queues an [`Event::SetAside`], in order with the other work for the disk.
-    pub fn set_aside(&mut self, name: BlockName, is_spread: bool) {
-        self.multicast.out.events.push_back(Event::SetAside { name, is_spread });
-    }
-
     /// Queues an [`Event::Abandon`], in order with the other work for the disk.
-    pub fn abandon(&mut self, name: BlockName) {
-        let room = self.multicast.config.most_bytes_abandoned();
-        self.multicast.out.events.push_back(Event::Abandon { name, room });
+    pub fn abandon(&mut self, name: BlockName, is_spare: bool) {
+        let room = self.multicast.config.room_to_abandon();
+        self.multicast.out.events.push_back(Event::Abandon { name, is_spare, room });
     }
 
     /// Changes [`Recovered::is_guarding`](crate::Recovered::is_guarding).

@@ -4,17 +4,16 @@
 //! each block of its own, and each of another producer's that came while it was out of touch with most
 //! members. It asks for their receipts by itself, and signs nothing that would push one out.
 //!
-//! Invariant: a producer's own block is guarded until it is confirmed or is *set aside*, unless it is cancelled,
-//! disowned or lost here, or rivals leave it no quorum. The host sets a block aside by keeping it beside the window,
+//! Invariant: a producer's own block is guarded until it is confirmed or is *abandoned*, unless it is cancelled,
+//! disowned or lost here, or rivals leave it no quorum. The host keeps an abandoned block beside the window,
 //! durably, and then releases it.
 //!
-//! A block is *abandoned*, and set aside at once, in these cases:
+//! A block is abandoned in these cases:
 //! - Too many nodes have a rival, decline it, or have answered for later blocks alone for [`PATIENCE`]. See
 //!   [`prospects`](super::prospects).
 //! - Other producers' blocks have filled the window and its slack.
-//!
-//! A block is in a *stalemate* if the nodes in reach could confirm new blocks, and only absent ones could confirm
-//! this one. Once it has held its producer back for long, it is set aside too.
+//! - It has long held its producer back in a *stalemate*: the nodes in reach could confirm new blocks, and only absent
+//!   ones could confirm this one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -57,6 +56,10 @@ struct Guarded {
     with_rivals: BTreeSet<PublicKey>,
     /// Those leave this block no quorum.
     is_beaten: bool,
+    /// The producer has been out of touch since it listed the block.
+    was_cut_off: bool,
+    /// Most witnesses have stored the block, or too many have turned it down while its height was open.
+    is_spare: bool,
 }
 
 /// A node's answers for later blocks, while an older one is stuck.
@@ -70,8 +73,9 @@ struct Presence {
 #[derive(Default)]
 pub(super) struct Unconfirmed {
     blocks: BTreeMap<Height, Guarded>,
-    /// The abandoned blocks that the host has yet to release, each with the time at which to ask it next.
-    abandoned: BTreeMap<BlockName, Time>,
+    /// The abandoned blocks that the host has yet to release, each with the time at which to ask it next, and whether
+    /// it is spare.
+    abandoned: BTreeMap<BlockName, (Time, bool)>,
     review_at: Time,
     in_touch_at: Option<Time>,
     /// The highest block that was confirmed since the start.
@@ -128,14 +132,14 @@ impl Unconfirmed {
         while let Some(&height) = self.blocks.keys().next().filter(|&&at| Some(at) <= overflow) {
             self.give_up(mesh, height, "later blocks have filled the window");
         }
-        for (&name, at) in self.abandoned.iter_mut().filter(|(_, at)| **at <= now) {
+        for (&name, (at, is_spare)) in self.abandoned.iter_mut().filter(|(_, (at, _))| *at <= now) {
             *at = now + SET_ASIDE_AGAIN_AFTER;
-            mesh.abandon(name);
+            mesh.abandon(name, *is_spare);
         }
         for (_, block) in self.blocks.range_mut(..=self.in_the_way.unwrap_or(Height::ZERO)) {
             if let Some(at) = block.set_aside_at.as_mut().filter(|at| **at <= now) {
                 *at = now + SET_ASIDE_AGAIN_AFTER;
-                mesh.set_aside(block.name, block.prospects.is_spread(mesh, witnesses));
+                mesh.abandon(block.name, block.is_spare);
             }
         }
         let probe = self.probe(now);
@@ -198,7 +202,7 @@ impl Unconfirmed {
             warn!(height = height.0, "no longer waiting for copies of a block: {why}");
         }
         if block.is_own && !block.is_beaten {
-            self.abandoned.insert(block.name, Time::ZERO);
+            self.abandoned.insert(block.name, (Time::ZERO, block.is_spare));
         } else {
             mesh.release(height);
         }
@@ -241,6 +245,13 @@ impl Unconfirmed {
             {
                 hopeless.push(height);
             }
+            let is_turned_down = || {
+                !block.was_cut_off
+                    && prospects.lack_a_quorum(judges, at, &|_| false)
+                    && !judges.0.is_left_behind(height)
+                    && !judges.0.is_pruned_by_most(height)
+            };
+            block.is_spare = prospects.is_spread(judges.0, judges.1) || is_turned_down();
             let first = (now + PATIENCE).max(block.listed_at + SET_ASIDE_AFTER);
             let is_stalemate = prospects.have_enough_in_reach(now, judges, height, &pass_over);
             block.set_aside_at = is_stalemate.then(|| block.set_aside_at.unwrap_or(first));
@@ -273,8 +284,12 @@ impl Unconfirmed {
                     set_aside_at: None,
                     with_rivals: BTreeSet::new(),
                     is_beaten: false,
+                    was_cut_off: false,
+                    is_spare: false,
                 };
-                self.blocks.insert(name.height, known.unwrap_or_else(new));
+                let mut block = known.unwrap_or_else(new);
+                block.was_cut_off |= self.in_touch_at != Some(now);
+                self.blocks.insert(name.height, block);
             } else {
                 self.foreign = self.foreign.max(Some(name));
             }

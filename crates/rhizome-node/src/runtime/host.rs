@@ -250,7 +250,15 @@ impl Host for NodeHost {
         call: &Publish,
     ) -> Result<(), PublishError> {
         self.objection.readiness().map_err(PublishError::NotReady)?;
-        self.chain.check_signing(now, mesh, call.height, call.may_leap)
+        self.chain.check_signing(now, mesh, call.height, call.may_leap)?;
+        if self.shared.store.has_room_to_abandon(mesh.config().room_to_abandon()) {
+            return Ok(());
+        }
+        Err(PublishError::NotReady(NotReady::Disk(
+            "blocks that were never confirmed, and may exist only here, fill their room; fetch those that you need \
+             by hash and delete their marks `blocks/*.abandoned`, or raise `retain_blocks`"
+                .into(),
+        )))
     }
 
     fn handle_accepted(&mut self, height: Height, bytes: Bytes) {

@@ -24,8 +24,8 @@ pub fn keep_unconfirmed(config: &Config, store: &Store, disowned: &[u64]) -> io:
         let own = headers.filter(|header| header.producer() == Some(me));
         Vec::from_iter(own.map(|header| header.name()).filter(|&name| !ledger.is_confirmed(name)))
     };
-    let room = config.for_transport().for_mesh().most_bytes_abandoned();
-    names.into_iter().try_for_each(|name| store.keep_abandoned(name, room))
+    let room = config.for_transport().for_mesh().room_to_abandon();
+    names.into_iter().try_for_each(|name| store.keep_abandoned(name, false, room))
 }
 
 /// What a reload would have said of the roster, for as long as that holds.

@@ -59,13 +59,9 @@ pub enum Write {
     /// This node's own blocks up to this height need no receipts after a restart.
     Released(u64),
     /// An unconfirmed block to keep beside the window, for [`Mesh::release`](rhizome_mesh::Mesh::release).
-    SetAside {
-        name: BlockName,
-        is_spread: bool,
-    },
-    /// The same for a block that will not be confirmed. All such may take `room` bytes.
     Abandon {
         name: BlockName,
+        is_spare: bool,
         room: usize,
     },
     /// After a restart, wait for the host's position before pruning.
@@ -157,9 +153,10 @@ impl Requests {
                 debug!(count = keys.len(), "the neighbours have changed");
                 (CatchUp, Write::Neighbours(keys))
             }
-            Event::Abandon { name, room } => (CatchUp, Write::Abandon { name, room }),
+            Event::Abandon { name, is_spare, room } => {
+                (CatchUp, Write::Abandon { name, is_spare, room })
+            }
             Event::Released(height) => (CatchUp, Write::Released(height.0)),
-            Event::SetAside { name, is_spread } => (CatchUp, Write::SetAside { name, is_spread }),
             Event::Rates(rates) => (CatchUp, Write::Rates(rates)),
         };
         Some(Request::Write(priority, write))

@@ -2,7 +2,7 @@
 
 use super::fake_disk::{Failure, Survivors};
 use super::{TestBlock, delivered, open};
-use crate::{Disk, ReadError};
+use crate::{Disk, ReadError, Store, rivals, set_aside};
 
 #[test]
 fn an_abandoned_block_outlasts_failed_reads_its_pruning_and_a_power_loss() {
@@ -11,7 +11,7 @@ fn an_abandoned_block_outlasts_failed_reads_its_pruning_and_a_power_loss() {
         let (disk, store) = delivered([1]);
         disk.spoil_sectors("blocks/1", 0..1000);
         disk.fail_after(operations, Failure::Once);
-        assert!((0..2).any(|_| store.keep_abandoned(name, 700).is_ok()));
+        assert!((0..2).any(|_| store.keep_abandoned(name, false, 700).is_ok()));
         disk.heal();
         store.prune(1).unwrap();
         disk.lose_power(Survivors::None);
@@ -25,31 +25,85 @@ fn an_abandoned_block_outlasts_failed_reads_its_pruning_and_a_power_loss() {
 }
 
 #[test]
-fn the_lowest_abandoned_blocks_give_way_and_leave_no_files() {
-    let ((disk, store), name) = (delivered([]), |height| TestBlock::at(height).header.name());
-    for height in 1..=300 {
-        TestBlock::at(height).deliver(&store).unwrap();
-        store.keep_abandoned(name(height), 20 * 700).unwrap();
+fn a_block_that_was_abandoned_is_served_after_a_power_loss_and_its_pruning() {
+    let block = TestBlock::at(1);
+    for operations in 0.. {
+        let (disk, store) = delivered([1]);
+        disk.fail_after(operations, Failure::Forever);
+        let is_done = store.keep_abandoned(block.header.name(), false, ROOM).is_ok();
+        disk.lose_power(Survivors::None);
+        disk.heal();
+        let store = open(&disk);
+        block.assert_held(&store);
+        if is_done {
+            store.prune(1).unwrap();
+            let read = open(&disk).read_named(block.header.name());
+            return assert_eq!(read, Ok((block.header, block.bytes, block.manifests)));
+        }
     }
-    let kept = Vec::from_iter((1..=300).filter(|&height| store.read_named(name(height)).is_ok()));
-    assert!((10..=20).contains(&kept.len()), "{}", kept.len());
-    assert_eq!(kept, Vec::from_iter(kept[0]..=300));
-    assert_eq!(disk.list("blocks").unwrap().len(), 2 * kept.len());
+}
+
+const ROOM: usize = 20 * 700;
+
+fn abandon(store: &Store, heights: impl IntoIterator<Item = u64>, is_spare: bool) {
+    for block in heights.into_iter().map(TestBlock::at) {
+        block.deliver(store).expect("a sound disk");
+        store.keep_abandoned(block.header.name(), is_spare, ROOM).expect("a sound disk");
+        store.prune(block.header.height).expect("a sound disk");
+    }
+}
+
+fn served(store: &Store) -> Vec<u64> {
+    (1..=300).filter(|&at| store.read_named(TestBlock::at(at).header.name()).is_ok()).collect()
 }
 
 #[test]
-fn a_start_with_less_room_keeps_the_blocks_that_it_found() {
-    let ((disk, store), name) = (delivered(1..=3), |height| TestBlock::at(height).header.name());
+fn only_the_lowest_spare_blocks_give_way_and_they_leave_no_files() {
+    let (disk, store) = delivered([]);
+    abandon(&store, [1], false);
+    abandon(&store, 2..=10, true);
     drop(store);
     let store = open(&disk);
-    (1..=3).for_each(|height| store.keep_abandoned(name(height), 700).unwrap());
-    store.prune(3).unwrap();
-    assert!((1..=3).all(|height| store.read_named(name(height)).is_ok()));
+    abandon(&store, 11..=300, true);
+    let kept = served(&store);
+    assert!((10..=20).contains(&kept.len()), "{}", kept.len());
+    assert_eq!(kept, Vec::from_iter([1].into_iter().chain(kept[1]..=300)));
+    assert_eq!(disk.list("blocks").unwrap().len(), 2 * kept.len());
+    assert!(store.has_room_to_abandon(ROOM));
+}
 
+#[test]
+fn other_blocks_stay_beyond_their_room_until_their_marks_are_deleted() {
+    let (disk, store) = delivered([]);
+    abandon(&store, 1..=40, false);
     drop(store);
     let store = open(&disk);
-    TestBlock::at(4).deliver(&store).unwrap();
-    store.keep_abandoned(name(4), 700).unwrap();
-    assert!(store.read_named(name(1)).is_err(), "the room grows with each start");
-    assert!((3..=4).all(|height| store.read_named(name(height)).is_ok()));
+    assert!(!store.has_room_to_abandon(ROOM));
+    for operations in 0..3 {
+        disk.fail_after(operations, Failure::Once);
+        let _ = store.review_abandoned();
+        disk.heal();
+    }
+    assert_eq!(served(&store), Vec::from_iter(1..=40));
+
+    for name in (1..=30).map(|height| TestBlock::at(height).header.name()) {
+        disk.remove(&(rivals::file_name(name) + ".abandoned")).unwrap();
+    }
+    store.review_abandoned().unwrap();
+    assert!(store.has_room_to_abandon(ROOM));
+    assert_eq!(served(&store), Vec::from_iter(31..=40));
+    assert_eq!(disk.list("blocks").unwrap().len(), 20);
+}
+
+#[test]
+fn the_copies_of_earlier_formats_are_still_served() {
+    let (disk, store) = delivered([1, 2]);
+    for (block, ending) in [(TestBlock::at(1), ".unconfirmed"), (TestBlock::at(2), ".spread")] {
+        let name = rivals::file_name(block.header.name()) + ending;
+        disk.replace(&name, &set_aside::encode(block.header, block.bytes, &block.manifests))
+            .unwrap();
+    }
+    abandon(&store, 3..=50, true);
+    drop(store);
+    assert_eq!(served(&open(&disk))[..2], [1, 2]);
 }

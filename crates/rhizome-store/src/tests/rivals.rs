@@ -125,39 +125,3 @@ fn a_promoted_rival_keeps_its_delivery_and_its_place_beyond_the_history() {
     assert_eq!(store.ledger().first(1), Some(&first.header));
     assert_eq!(Vec::from_iter(store.ledger().kept_entries()), deliveries);
 }
-
-#[test]
-fn a_block_that_was_set_aside_is_served_after_a_power_loss_and_its_pruning() {
-    let block = TestBlock::at(1);
-    for operations in 0.. {
-        let (disk, store) = delivered([1]);
-        disk.fail_after(operations, Failure::Forever);
-        let is_done = store.set_aside(block.header.name(), false).is_ok();
-        disk.lose_power(Survivors::None);
-        disk.heal();
-        let store = open(&disk);
-        block.assert_held(&store);
-        if is_done {
-            store.prune(1).unwrap();
-            let read = open(&disk).read_named(block.header.name());
-            return assert_eq!(read, Ok((block.header, block.bytes, block.manifests)));
-        }
-    }
-}
-
-#[test]
-fn only_blocks_that_most_witnesses_had_give_up_their_places_beside_the_window() {
-    let (_disk, store) = delivered([1]);
-    let set_aside = |height, is_spread| {
-        TestBlock::at(height).deliver(&store).unwrap();
-        let result = store.set_aside(TestBlock::at(height).header.name(), is_spread);
-        store.prune(height).unwrap();
-        result.is_ok()
-    };
-    let served = || (1..50).filter(|&height| TestBlock::at(height).is_served(&store));
-    assert!(set_aside(2, false) && (3..=20).all(|height| set_aside(height, true)));
-    assert!(served().eq([2].into_iter().chain(6..=20)));
-    assert!((21..=35).all(|height| set_aside(height, false)));
-    assert!(!set_aside(36, false) && set_aside(37, true));
-    assert!(served().eq([2].into_iter().chain(21..=35)));
-}

@@ -60,6 +60,7 @@ fn the_block_is_then_kept_beside_the_window_and_served_by_hash() {
     net.mesh(3).fetch(now, name);
     net.run(6000);
     assert_eq!(net.nodes[3].fetched, [(name, Ok(()))]);
+    assert_eq!(net.nodes[0].disk.abandoned, [(1, true)].into(), "most have it, so it is spare");
 }
 
 #[test]
