@@ -33,7 +33,6 @@ These are the open and partly fixed bugs, worst first.
 | [A client that is given only an address believes whoever listens there](tk3b-client-without-a-token-believes-a-stranger.md), even its 201. | Give clients `--config` or the token's file. |
 | A handover while a witness is down can give [a block beyond the horizon a 409](handover-shuts-an-early-block.md). | Give the position before you publish. |
 | Heights that a sole producer [skips across its restart or a cut](b17-skip-across-a-restart-is-a-gap.md) are a `gap`. | Ask your consensus whether they had blocks. |
-| A `Transport` that keeps 32 rivals [may be ready without a block that it has fetched](cl6-transport-drops-a-heights-only-block.md). | Keep the bytes that the fetch gives. |
 
 ### Stalls
 
@@ -54,9 +53,7 @@ These are the open and partly fixed bugs, worst first.
 
 | What you see | What to do |
 |---|---|
-| At a node that is no witness, [the lost file of a second block at a height](sd6-lost-file-of-a-rival-is-never-fetched.md) is not fetched again. | Fetch it by hash. |
 | [A lost file stays `fetching`](op4-block-signed-again-is-never-repaired.md) if the producer signed that block again after it had lost its disk. | Read it by hash. |
-| A node that keeps 32 rivals and [fetches another loser by hash](ld11-33rd-rival-cancels-the-confirmed-block.md) never delivers the confirmed block there, and is unready for 64 blocks. | Fetch fewer than 32 refused blocks in a window. |
 | [A follower stays unready](b54-follower-stays-unready.md) if its pins keep fewer than 64 blocks, or have all cancelled a confirmed one. | Give the pins the follower's window, and pin several. |
 | `by-hash`: [a block never comes through a relay](cl1-slow-block-never-comes-through-a-relay.md) whose line needs over 6.6 s for it. | Ask at that relay, or pin a node that holds the block. |
 | On a line of several Gbit/s, [a node with too little CPU for the load](fast-line-outruns-a-slow-node.md) may lack a block until the load ends, or until the window has passed it. | Give it four cores, and raise `retain_blocks`. |
@@ -100,7 +97,7 @@ None of these loses a block.
 | `lean` | [When delays wander](k05-wandering-delays-break-lean.md), slightly [in partial bursts](n06-partial-bursts-break-lean.md) and beside BBR, sometimes [among a majority of slow relays](n04-slow-relays-make-others-late.md), and [when blocks are rare](n10-rare-blocks-break-lean.md). |
 | `stable` | [Overloaded lines](p09-overloaded-lines-carry-too-little.md) may carry under half of what they could if the loss comes in bursts. Where all cores are overloaded, [a node may fall a block behind](starved-node-falls-behind.md). |
 | `polite` | [Policers and narrow shared lines](n08-policers-are-flooded.md) drop 15 % or more, [above all under a load with no pauses](n09-random-loss-is-believed-for-ever.md). Set `uplink_mbit` and `downlink_mbit`. Beside BBR a node's own queue drops two thirds. |
-| Others | After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. On a fast chain a disk may have [a few more than 160 blocks](files-outlast-their-pruning.md). A reload [needs no `--disown` for a block that is still being signed](op5-reload-misses-the-block-being-signed.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
+| Others | After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. A reload [needs no `--disown` for a block that is still being signed](op5-reload-misses-the-block-being-signed.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
 
 ## Where they were found
 

@@ -13,4 +13,17 @@ A block that rivals leave no quorum is not kept. Under `"any"` that is routine, 
 
 **Test.** `a_block_whose_height_the_majority_has_closed_is_still_served_by_hash` and the next in `crates/rhizome-lab/tests/control_plane/unconfirmed.rs`, and `crates/rhizome-store/src/tests/abandoned.rs`.
 
-**Cost.** A producer's disk may hold a second window, which `config check` states. Beyond that, or beyond 4,096 abandoned blocks, the lowest are removed with a warning: a producer that goes on with a bounded disk cannot keep all.
+**Cost.** A producer's disk may hold two more windows, which `config check` states.
+
+## When the room is full
+
+At first the lowest abandoned blocks gave way beyond a window's bytes, or 4,096 blocks. A tester lost 16 accepted blocks so, by two restarts with a lower `retain_blocks` (KC8).
+The [stalemates](one-refusal-ends-the-guard.md#the-stall-that-followed) had the opposite fault: 16 of them stopped a producer until its operator moved files (B49).
+
+A producer cannot keep every block, bound its disk and accept new ones for ever. So one mark now serves both, and it says whether the block is *spare*: most witnesses have stored it,
+or too many have turned it down while the producer was in touch and the height open. Only those give way. They are the routine cases, such as a proposal that consensus has dropped.
+
+Any other block may be the only copy, and stays. Once those fill `retain_blocks` + 32 blocks of the largest size, or number 16,384, the producer accepts no new block and names the way out.
+It needs no restart after that. To let them expire was ruled out, since that is the same loss, later.
+
+`crates/rhizome-store/src/tests/abandoned.rs` tests the room, and `a_producer_whose_abandoned_blocks_fill_their_room_*` in `crates/rhizome-node/src/runtime/writer.rs` the refusal.

@@ -21,6 +21,8 @@ For `publish_copies` it goes by its neighbours and witnesses, or by eight nodes 
 **Fix.** If enough nodes to confirm a block have answered for a minute, and the block is 3 minutes old and in the way, the producer *sets it aside*: it syncs a copy that no pruning removes, and only then goes on. The copy is served by hash.
 There are 16 places. A block that over half of the weight and `publish_copies` others have stored gives its place up to a newer one. Any other keeps it until the operator moves the file.
 
-**Test.** `worst_cases/guard.rs`, whose first test failed before. Mix 304 had ceased to stall before the fix, so it shows nothing. `store/tests/rivals.rs` and `runtime/writer.rs` in `crates/rhizome-node/src` test the files.
+**Test.** `worst_cases/guard.rs`, whose first test failed before. Mix 304 had ceased to stall before the fix, so it shows nothing. `store/tests/abandoned.rs` and `runtime/writer.rs` in `crates/rhizome-node/src` test the files.
 
-**Cost.** The window then closes the height, so that block never gets its 201, and a witness that returns later reports a gap. With 16 blocks set aside that few nodes had, the producer is `busy` again and logs why.
+**Cost.** The window then closes the height, so that block never gets its 201, and a witness that returns later reports a gap.
+
+Such a block is now [abandoned](b7-other-producers-push-out-a-block.md#when-the-room-is-full) like any other, and the 16 places are gone. Their files are still served.

@@ -128,6 +128,11 @@ impl Config {
         self.retain_blocks + SPREADING_BLOCKS
     }
 
+    /// Beyond this many files, a block waits for the prunings that are under way. Several producers' blocks come early too.
+    pub fn places_for_files(&self) -> usize {
+        self.usual_blocks_kept() + if self.roster.producers().len() > 1 { EARLY_BLOCKS } else { 0 }
+    }
+
     /// The most blocks that the mesh has a node keep. Under any roster a host can give
     /// positions and then fall behind, and any public member may become a witness.
     pub fn most_blocks_kept(&self) -> usize {

@@ -12,7 +12,7 @@ use bytes::{Buf, BufMut, Bytes};
 use rhizome_mesh::BlockName;
 
 use super::lookup::Lookup;
-use super::{BLOCKS, Header, ReadError, Store, rivals};
+use super::{Header, ReadError, Store, rivals};
 
 pub(super) const PLACES: usize = 16;
 /// How a file's name ends if most witnesses have stored its block, and otherwise.

@@ -13,7 +13,6 @@ use crate::{Holdings, Host, Mesh, Remote, StartError, TransportConfig, cut_offs}
 /// The [`Host`] of [`Transport::start`](crate::Transport::start). It remembers only its cut-offs across restarts.
 pub struct Memory {
     remote: Remote<Memory>,
-    key: PublicKey,
     blocks: BTreeMap<BlockName, Block>,
     /// The highest height that has been pruned.
     floor: Height,
@@ -72,7 +71,7 @@ impl Memory {
         remote: Remote<Memory>,
         cut_offs: Vec<CutOff>,
     ) -> Result<(Self, Events), StartError> {
-        let (key, file) = (config.identity.key(), config.cut_off_file.clone());
+        let file = config.cut_off_file.clone();
         let (saves, lists) = mpsc::channel();
         remote.spawn("cut-offs", move || cut_offs::keep(&file, lists))?;
         let (events, receiver) =
@@ -92,7 +91,6 @@ impl Memory {
         })?;
         let memory = Memory {
             remote,
-            key,
             blocks: BTreeMap::new(),
             floor: Height::ZERO,
             delivered: 0,

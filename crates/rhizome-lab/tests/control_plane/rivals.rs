@@ -247,6 +247,7 @@ fn a_node_is_not_ready_by_a_block_that_it_has_only_handed_over() {
         let put_off = name(&net, 0, height);
         fetch(&mut net, put_off);
     }
+    net.run(5000);
     assert!(!net.run_until(20_000, |net| net.is_ready(6)), "it is ready without block 33");
     assert_eq!(net.nodes[6].disk.archive.len(), 32);
     net.mesh(6).set_judge(Arc::new(|_: &Header| Admission::Relay));

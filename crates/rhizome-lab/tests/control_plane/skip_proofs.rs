@@ -137,9 +137,9 @@ fn with_a_follower(roster: Roster, retain_blocks: usize) -> Net {
     net
 }
 
-/// The producer signs 14 on an island with both, loses its disk, and confirms 12.
-#[test]
-fn neither_a_node_nor_its_follower_believes_a_header_that_only_they_have() {
+/// The producer signs 14 on an island with both, loses its disk, and confirms 12. The cut heals so long after the
+/// others have pruned that.
+fn back_from_an_island(after_ms: u64) -> Net {
     let mut net = with_a_follower(roster(members(8, 1), TURNS), 300);
     chain(&mut net, 1..=10, 100, &[]);
     [0, 7, 8].into_iter().for_each(|node| net.nodes[node].side = 1);
@@ -151,8 +151,25 @@ fn neither_a_node_nor_its_follower_believes_a_header_that_only_they_have() {
     net.run(15_000);
     assert!(is_confirmed(&mut net, 0, 12));
     chain(&mut net, 15..=250, 50, &[]);
+    net.run(after_ms);
     net.nodes.iter_mut().for_each(|node| node.side = 0);
     assert!(net.run_until(30_000, |net| net.is_ready(7) && net.is_ready(8)));
+    net
+}
+
+#[test]
+fn a_block_under_a_false_skip_is_delivered_or_a_gap_if_the_cut_heals_while_it_lingers() {
+    let mut net = back_from_an_island(0);
+    assert!([7, 8].into_iter().all(|node| net.request(node, 12) != "404"));
+    chain(&mut net, 251..=480, 50, &[]);
+    for disk in [7, 8].map(|node| &net.nodes[node].disk) {
+        assert_ne!(disk.is_gap(12), disk.delivered.contains_key(&12), "a gap is silent");
+    }
+}
+
+#[test]
+fn neither_a_node_nor_its_follower_believes_a_header_that_only_they_have() {
+    let mut net = back_from_an_island(15_000);
     assert_eq!([7, 8].map(|node| net.request(node, 12)), ["not_ready"; 2]);
     chain(&mut net, 251..=480, 50, &[]);
     assert_eq!([7, 8].map(|node| net.nodes[node].disk.is_gap(12)), [true; 2], "a gap is silent");
@@ -316,6 +333,11 @@ fn a_full_table_waits_for_witnesses_that_restart_but_not_for_ever_beside_a_quoru
         }
         net.start(7);
         net.run(away_ms);
+        // The wait ends without the absent ones, and costs no block and no more than a second window.
+        let disk = &net.nodes[7].disk;
+        assert_eq!(!disk.gaps.is_empty(), is_gap, "{away_ms} ms");
+        assert!(disk.blocks.len() <= if is_gap { 160 } else { 2 * 128 + 32 });
+        assert_eq!(net.undelivered(7, (1..400).step_by(2)), 0);
         (first_away..7).for_each(|node| net.start(node));
         assert!(net.run_until(15_000, |net| net.nodes[7].disk.floor > 100));
         assert_eq!(!net.nodes[7].disk.gaps.is_empty(), is_gap, "away for {away_ms} ms");

@@ -353,8 +353,13 @@ fn skip_on_an_island(retain_blocks: usize) -> (usize, Vec<(u64, u64)>) {
     chain(&mut net, 31..=200, 50, &[]);
     net.run(10_000);
     assert_eq!((net.nodes[7].disk.floor, net.nodes[7].disk.gaps.len()), (9, 0));
+    assert_eq!(net.undelivered(7, 30..=200), 0);
+    for height in [10, 29] {
+        assert_eq!(net.request(7, height), "not_ready", "the unchecked skip is believed");
+    }
     (net.nodes[0].side, net.nodes[7].side) = (0, 0);
     assert!(net.run_until(70_000, |net| net.nodes[7].disk.floor > 30));
+    assert!(net.run_until(10_000, |net| net.nodes[7].disk.blocks.len() <= 160));
     (
         (1..7).filter(|&node| net.undelivered(node, [30]) == 0).count(),
         net.nodes[7].disk.gaps.clone(),

@@ -6,7 +6,7 @@
 //! - cut-offs by the roster;
 //! - confirmations by the window, since a disk that records none takes no new block;
 //! - evidence by what the store would keep of each producer;
-//! - disputes and prunings by fixed numbers. A pruning does the work of the one before it, except that
+//! - disputes by a fixed number, and prunings by the window. A pruning does the work of the one before it, except that
 //!   it also reports as gaps the heights which that one excluded.
 
 use std::collections::VecDeque;
@@ -17,16 +17,22 @@ use crate::sans_io::Note;
 
 /// A whole window has several times fewer.
 const MAX_DISPUTES: usize = 1024;
-/// The mesh prunes once for each skip, and may pass all its blocks in one step. No log holds more blocks than this.
-const MAX_PRUNINGS: usize = 1 << 17;
+/// So many prunings wait besides those of the log's [blocks](Backlog::blocks).
+const MAX_PRUNINGS: usize = 1024;
 
 #[derive(Default)]
 pub struct Backlog {
     notes: VecDeque<Note>,
     prunings: usize,
+    /// The most blocks that the log holds. The mesh prunes once for each skip, and may pass them all in one step.
+    pub blocks: usize,
 }
 
 impl Backlog {
+    pub fn for_blocks(blocks: usize) -> Backlog {
+        Backlog { blocks, ..Backlog::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.notes.is_empty()
     }
@@ -36,7 +42,7 @@ impl Backlog {
             Note::Prune { .. } => {
                 let last = self.notes.iter().rposition(|note| matches!(note, Note::Prune { .. }));
                 let is_spent = |&last: &usize| {
-                    self.prunings == MAX_PRUNINGS
+                    self.prunings == MAX_PRUNINGS + self.blocks
                         || matches!(self.notes[last], Note::Prune { height, last_block } if height == last_block)
                 };
                 match last.filter(is_spent) {
@@ -61,7 +67,7 @@ impl Backlog {
     }
 
     pub fn take(&mut self) -> VecDeque<Note> {
-        std::mem::take(self).notes
+        std::mem::replace(self, Backlog::for_blocks(self.blocks)).notes
     }
 }
 
@@ -78,7 +84,7 @@ mod tests {
     #[test]
     fn notes_come_out_as_they_went_in_while_there_is_room() {
         let notes = || (1..=100_000).map(pruned);
-        let mut backlog = Backlog::default();
+        let mut backlog = Backlog::for_blocks(100_000);
         for _ in 0..2 {
             notes().for_each(|note| backlog.push(note));
             assert_eq!(backlog.take(), VecDeque::from_iter(notes()));
@@ -88,9 +94,9 @@ mod tests {
     #[test]
     fn a_flood_of_prunings_takes_bounded_room_and_the_last_one_stays() {
         let mut backlog = Backlog::default();
-        for height in 1..5 * MAX_PRUNINGS as u64 {
+        for height in 1..5000 {
             backlog.push(pruned(height));
-            assert!(backlog.notes.len() <= MAX_PRUNINGS);
+            assert!(backlog.notes.len() <= 1024);
             assert_eq!(backlog.notes.back(), Some(&pruned(height)));
         }
     }

@@ -275,6 +275,7 @@ impl Host for NodeHost {
     fn handle_timeout(&mut self, now: Time, mesh: &mut Mesh) {
         self.alarms.retain(|(at, alarm)| now < *at && !alarm.is_closed());
         self.beginnings.handle_timeout(now, mesh);
+        self.shared.notes.places.set_most(mesh.config().places_for_files());
         self.checks.handle_timeout(now, mesh, &self.shared);
         self.denials.handle_timeout(now, mesh);
         self.objection.review(mesh, &self.shared);

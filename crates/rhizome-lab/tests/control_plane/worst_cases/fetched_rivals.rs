@@ -177,14 +177,55 @@ fn those_that_had_cancelled_only_the_loser_copy_the_winner() {
 
 #[test]
 fn a_block_that_all_witnesses_have_cancelled_is_handed_on_and_stalls_no_handover() {
+    let (mut net, winner) = inherited_from_absent_witnesses();
+    net.run(10_000);
+    hand_over(&mut net, NEXT_HEIRS);
+    assert!(NEXT_HEIRS.clone().all(|node| net.mesh(node).holds(winner)));
+    assert_ready_only_with(&mut net, NEXT_HEIRS, winner);
+}
+
+/// The heirs alone are in reach of the next ones, and have the block only by inheritance. Gives its name.
+fn inherited_from_absent_witnesses() -> (Net, BlockName) {
     let (mut net, loser, winner) = confirmed_without_the_heirs();
     [loser, winner].into_iter().for_each(|name| cancel(&mut net, HEIRS, name));
     hand_over(&mut net, HEIRS);
     move_to_side(&mut net, 0..6, 1);
     // A node follows only an epoch that its own or its wished witnesses name.
     move_to_side(&mut net, NEXT_HEIRS, 0);
+    (net, winner)
+}
+
+#[test]
+fn a_name_whose_block_is_out_of_reach_is_handed_on_and_stalls_no_handover() {
+    let (mut net, winner) = inherited_from_absent_witnesses();
+    for node in HEIRS {
+        net.nodes[node].disk.lose_files(1);
+        net.mesh(node).set_lost(winner, true);
+    }
     net.run(10_000);
     hand_over(&mut net, NEXT_HEIRS);
-    assert!(NEXT_HEIRS.clone().all(|node| net.mesh(node).holds(winner)));
+    assert!(NEXT_HEIRS.clone().all(|node| net.undelivered(node, [1]) == 1));
+    assert!(NEXT_HEIRS.clone().all(|node| !net.mesh(node).may_vouch(winner.height)));
+    // Every witness has lost its copy, so "ready" promises nothing here.
+    move_to_side(&mut net, NEXT_HEIRS, 3);
+    net.run(30_000);
+    assert_ne!(net.request(AWAY, 1), "404");
+    move_to_side(&mut net, 0..15, 0);
+    assert!(net.run_until(60_000, |net| net.is_ready(AWAY) && net.undelivered(AWAY, [1]) == 0));
+}
+
+#[test]
+fn a_block_that_its_holders_cannot_send_makes_no_node_ready_and_is_handed_on_once_they_can() {
+    let (mut net, winner) = inherited_from_absent_witnesses();
+    let passes = |frame: &Frame<'_>| !matches!(frame, Frame::Piece(..));
+    HEIRS.for_each(|node| net.nodes[node].filter = Some(Box::new(passes)));
+    net.run(10_000);
+    net.reload(&listing(NEXT_HEIRS));
+    net.run(60_000);
+    assert!(NEXT_HEIRS.clone().all(|node| net.undelivered(node, [1]) == 1));
+    move_to_side(&mut net, NEXT_HEIRS, 3);
+    assert!(!net.run_until(30_000, |net| net.is_ready(AWAY)), "it is ready without the block");
+    HEIRS.for_each(|node| net.nodes[node].filter = None);
+    hand_over(&mut net, NEXT_HEIRS);
     assert_ready_only_with(&mut net, NEXT_HEIRS, winner);
 }
