@@ -12,6 +12,7 @@
 //! - No wait for a proof runs out while a quorum is missing. The table [stops growing](super::Table::is_full) instead,
 //!   unless the neighbours would soon prune blocks that it lacks.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -49,6 +50,8 @@ pub(crate) struct Proof {
 
 #[derive(Default)]
 pub(super) struct Skips {
+    /// All that is [skipped](super::Table::skipped), highest first. Whatever may change that empties this.
+    pub all_promised: OnceCell<Vec<Span>>,
     /// By a block's height: what stands for the header's `previous` in this node's promise.
     waivers: BTreeMap<Height, Height>,
     /// By a leap's height: how many bytes of blocks may follow before this node promises its skip.
@@ -117,16 +120,19 @@ impl Skips {
     /// Promises nothing up to `previous` for the block at a height, which the host does not have yet. Returns
     /// whether there is something new to save.
     pub fn waive(&mut self, height: Height, previous: Height) -> bool {
+        self.all_promised.take();
         let waiver = self.waivers.entry(height).or_insert(Height::ZERO);
         std::mem::replace(waiver, previous.max(*waiver)) < previous
     }
 
     /// Promises nothing yet for the leap to a block that the host does not have. Returns whether that is news.
     pub fn begin_probation(&mut self, height: Height, room: u64) -> bool {
+        self.all_promised.take();
         self.probations.insert(height, room) != Some(room)
     }
 
     pub fn end_probation(&mut self, height: Height) {
+        self.all_promised.take();
         self.probations.remove(&height);
     }
 

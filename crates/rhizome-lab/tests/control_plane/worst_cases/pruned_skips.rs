@@ -28,6 +28,8 @@ fn passed_in_silence(liars: usize, wiped: &[usize]) -> Vec<u64> {
         assert!(net.confirm(0, height).is_safe());
     }
     chain(&mut net, 15..=250, 50, &[]);
+    // Node 7 would still get the blocks while they linger.
+    net.run(15_000);
     corrupt(&mut net, 1..=liars, |frame| {
         if let Frame::Names(page) = frame {
             let pruned = Height(1).max(*page.heights.start())..=page.floor.min(*page.heights.end());
