@@ -105,7 +105,7 @@ fn a_pruning_frees_space_although_the_log_has_none_for_its_record() {
         }
         assert!((59..=60).all(|height| store_block(&store, height)));
         let abandoned = TestBlock::at(1).header.name();
-        store.keep_abandoned(abandoned, usize::MAX).unwrap();
+        store.keep_abandoned(abandoned, false, usize::MAX).unwrap();
         // The log must be rewritten, and another program has taken the reserve's space.
         store.log.lock().distrust();
         disk.remove("reserve").unwrap();

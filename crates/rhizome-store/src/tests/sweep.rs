@@ -128,8 +128,8 @@ fn no_error_changes_the_outcome_of_a_handover() {
 #[test]
 fn no_error_changes_the_outcome_of_a_pruning() {
     sweep(&[
-        |store| store.set_aside(TestBlock::at(1).header.name(), false),
-        |store| store.keep_abandoned(TestBlock::at(2).header.name(), usize::MAX),
+        |store| store.keep_abandoned(TestBlock::at(1).header.name(), true, usize::MAX),
+        |store| store.keep_abandoned(TestBlock::at(2).header.name(), false, usize::MAX),
         |store| store.prune(3),
     ]);
 }

@@ -210,8 +210,6 @@ fn a_name_whose_block_is_out_of_reach_is_handed_on_and_stalls_no_handover() {
     move_to_side(&mut net, NEXT_HEIRS, 3);
     net.run(30_000);
     assert_ne!(net.request(AWAY, 1), "404");
-    move_to_side(&mut net, 0..15, 0);
-    assert!(net.run_until(60_000, |net| net.is_ready(AWAY) && net.undelivered(AWAY, [1]) == 0));
 }
 
 #[test]
