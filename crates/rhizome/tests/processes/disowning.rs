@@ -139,6 +139,8 @@ fn a_start_that_disowns_blocks_stops_the_chain_and_none_is_lost_denied_or_replac
     thread::sleep(Duration::from_secs(5));
     for node in holders {
         assert_objects(node);
+        let log = node.log();
+        assert!(log.lines().any(|line| line.contains("WARN") && line.contains("disowns 3 blocks")));
         node.await_blocks(1..=6);
     }
     for height in [2, 4, 6] {
