@@ -143,7 +143,9 @@ pub struct Recovered {
     pub lost_inherited: Vec<BlockName>,
     /// The blocks of [`Event::Rival`] that are kept.
     pub rivals: Vec<BlockName>,
-    /// The last [`Event::Released`].
+    /// The blocks that the host has seen confirmed.
+    pub confirmed: Vec<BlockName>,
+    /// The last [`Event::Released`], which need not have been synced.
     pub released: Height,
     /// The host releases each of this node's own blocks, so the node prunes none before that.
     pub is_guarding: bool,

@@ -165,6 +165,7 @@ impl Ledger {
             pruned: self.pruned().filter_map(parse).collect(),
             neighbours: found.neighbours,
             rates: found.rates,
+            confirmed: self.confirmed.keys().copied().collect(),
             released: Height(found.released),
             is_guarding: true,
             was_given_position: found.was_given_position,

@@ -37,7 +37,6 @@ fn they_get_no_409_if_the_producer_has_heard_of_the_loser_first() {
 }
 
 #[test]
-#[should_panic = "a 409 for confirmed bytes"]
 fn they_get_no_409_if_they_were_confirmed_in_the_background() {
     let mut net = running(6, staked(6, 2..6));
     cut_off(&mut net, [4, 5]);

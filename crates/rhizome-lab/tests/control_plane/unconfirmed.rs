@@ -333,9 +333,7 @@ fn a_block_whose_file_is_lost_holds_nothing_back() {
 }
 
 /// One witness has a shorter window, and one is down.
-/// Open: see `journal/bugs/sd1-power-loss-keeps-a-producer-busy.md`.
 #[test]
-#[should_panic = "the producer stays busy"]
 fn a_producer_goes_on_with_a_quorum_after_it_has_lost_the_note_of_what_is_confirmed() {
     let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
     net.nodes.iter_mut().for_each(|node| node.store = Some(Default::default()));

@@ -40,7 +40,7 @@ impl Table {
         }
     }
 
-    /// Releases what the last process had released.
+    /// Releases what the last process had released, or had seen confirmed.
     ///
     /// Its mark is the height of an own block, or the one below, and holds because heights are signed in rising order.
     /// Once that block's key is struck out, lower heights are signed again, so the mark is void.
@@ -51,6 +51,11 @@ impl Table {
         });
         let found = recovered.held.iter().chain(&recovered.lost).map(|header| header.height());
         found.filter(|&height| height <= mark && !is_void).for_each(|height| self.release(height));
+        for &name in &recovered.confirmed {
+            if self.listed(name.height).is_some_and(|entry| entry.header.name() == name) {
+                self.release(name.height);
+            }
+        }
     }
 
     /// Records that the disk has the bytes that this node signed at a height, even if it then refuses their delivery.

@@ -69,6 +69,7 @@ pub struct Chain {
     unattended: Receipts,
     unconfirmed: Unconfirmed,
     ended: VecDeque<Confirmation>,
+    confirmed: VecDeque<BlockName>,
     askers: Askers,
 }
 
@@ -76,8 +77,8 @@ impl Chain {
     /// `nonce` must be new at every start.
     pub fn new(config: &Config, nonce: Nonce) -> Chain {
         let (witnesses, recall) = (Witnesses::unknown(config), Recall::new(nonce));
-        let (receipts, unattended, unconfirmed, ended, askers) = Default::default();
-        Chain { witnesses, recall, receipts, unattended, unconfirmed, ended, askers }
+        let (receipts, unattended, unconfirmed, ended, confirmed, askers) = Default::default();
+        Chain { witnesses, recall, receipts, unattended, unconfirmed, ended, confirmed, askers }
     }
 
     /// How many of the blocks that this node has signed are not confirmed, and may yet be.
@@ -128,7 +129,6 @@ impl Chain {
 
     /// Starts to wait until enough other nodes have stored a block. One
     /// [confirmation](Self::poll_confirmation) answers all the calls that were made meanwhile.
-    /// The host records each block that is then safe, by [`Ledger::confirmation`].
     pub fn confirm<B: Backend>(
         &mut self,
         now: Time,
@@ -151,6 +151,11 @@ impl Chain {
     /// The next wait that has ended, with enough copies or not.
     pub fn poll_confirmation(&mut self) -> Option<Confirmation> {
         self.ended.pop_front()
+    }
+
+    /// The next block for the host to record by [`Ledger::confirmation`], whether or not a client has waited for it.
+    pub fn poll_confirmed(&mut self) -> Option<BlockName> {
+        self.confirmed.pop_front()
     }
 
     /// Sends the receipts for a block that the disk has synced.
@@ -295,6 +300,7 @@ impl Chain {
                 if !self.witnesses.is_off {
                     mesh.handle_confirmed(ended.height);
                 }
+                self.confirmed.push_back(ended.name());
                 self.unconfirmed.handle_confirmed(now, mesh, ended.height);
             } else if ended.is_ruled_out {
                 let why = "its witnesses have a rival, or have closed the height";

@@ -189,11 +189,13 @@ impl NodeHost {
     }
 
     fn answer_callers(&mut self) {
+        while let Some(name) = self.chain.poll_confirmed() {
+            self.shared.notes.push(Note::Confirmed(name));
+        }
         while let Some(ended) = self.chain.poll_confirmation() {
             let Confirmation { height, copies, needed, .. } = ended;
             if ended.is_safe() {
                 self.stall.handle_confirmed();
-                self.shared.notes.push(Note::Confirmed(ended.name()));
             } else {
                 warn!(
                     height = height.0,
