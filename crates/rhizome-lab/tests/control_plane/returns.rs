@@ -104,9 +104,7 @@ fn a_restored_witness_that_delivers_the_loser_does_not_vouch_for_it() {
     restore_two_in_turn(700);
 }
 
-/// Open: see `journal/bugs/wt1-restored-witnesses-vouch-for-the-loser.md`.
 #[test]
-#[should_panic = "in office without the winner"]
 fn nor_does_one_that_is_cut_off_from_the_winners_producer_for_longer() {
     restore_two_in_turn(15_000);
 }
@@ -114,7 +112,7 @@ fn nor_does_one_that_is_cut_off_from_the_winners_producer_for_longer() {
 fn restore_two_in_turn(cut_ms: u64) {
     let all = roster(members(4, 2), Schedule::Any).with_positions(Positions::Trusted);
     let mut net = running(4, all);
-    let backups = [2, 3].map(|node| (node, net.nodes[node].disk.clone()));
+    let backups = [2, 3, 2, 3].map(|node| (node, net.nodes[node].disk.clone()));
     cut_off(&mut net, [1]);
     confirm_all(&mut net, [1]);
     assert!(put(&mut net, 1, 1).is_err());

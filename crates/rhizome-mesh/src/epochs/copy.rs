@@ -3,13 +3,14 @@
 //! This is the first phase of Paxos for all heights at once (Lamport, 1998), between two sets of acceptors as in
 //! Vertical Paxos. The new witness asks members that have stopped giving receipts for the names of their blocks, and
 //! stores that [estate](super::estate). It *closes* each height, unless enough of them have nothing there but the block
-//! that it has delivered. A witness that returns to its office after a start only stores.
+//! that it has delivered. A witness that returns to its office after a start only stores. What it has put off, it
+//! goes on asking about while it serves.
 //!
 //! Invariants, at a height that was confirmed before:
 //! - A witness in office gives no receipt for another block.
 //! - It has stored the confirmed one, if the height is in its window.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
@@ -51,6 +52,16 @@ pub(super) struct Copy {
     enough_at: Option<Time>,
     /// When this node could first have taken office.
     possible_at: Option<Time>,
+    /// What is left to learn, once a returning witness is in office.
+    pub rest: Option<Rest>,
+}
+
+/// What keeps a witness that has returned from being sound, if its disk was an old one.
+pub(super) struct Rest {
+    /// See [`Estate::put_off`].
+    pub heights: BTreeSet<Height>,
+    /// Most of the other witnesses have yet to answer.
+    pub is_bare: bool,
 }
 
 impl Copy {
@@ -67,6 +78,7 @@ impl Copy {
             owed,
             enough_at: None,
             possible_at,
+            rest: None,
         }
     }
 
@@ -116,6 +128,17 @@ impl Copy {
         self.estates.first().into_iter().flat_map(move |(_, estate)| estate.at(height))
     }
 
+    /// Follows a returning witness's [conclusion](Self::conclude). Returns whether anything is left to learn.
+    pub fn keep_rest(&mut self, floor: Height) -> bool {
+        let rest = self.estates.first().map(|(way, estate)| Rest {
+            heights: estate.put_off.range(floor.plus(1)..).copied().collect(),
+            is_bare: *way == Way::BareReturn,
+        });
+        self.rest = rest.filter(|rest| rest.is_bare || !rest.heights.is_empty());
+        self.owed = Owed::default();
+        self.rest.is_some()
+    }
+
     /// The candidate's limits, if it can take office now.
     pub fn conclude(
         &mut self,
@@ -140,15 +163,19 @@ impl Copy {
         } else if candidate.is_heavy() && !has_listened || candidate.may_be_outdated() {
             Vec::new()
         } else {
-            let mut ways = [Way::Return].into_iter().chain(has_listened.then_some(Way::BareReturn));
+            let bare = (has_listened && self.rest.is_none()).then_some(Way::BareReturn);
+            let mut ways = [Way::Return].into_iter().chain(bare);
             Vec::from_iter(ways.find(is_enough))
         };
         // Posts have a say in what an empty disk may rest on, and they change while the sheets do not.
         let may_be_stale =
             candidate.may_begin && candidate.post.phase == Phase::Empty && self.owed.count == 0;
         if may_be_stale || !self.estates.iter().map(|(way, _)| way).eq(&ways) {
-            self.estates =
-                ways.into_iter().map(|way| (way, Estate::of(&sources(way), table))).collect();
+            let asked = |height| {
+                self.rest.as_ref().is_none_or(|rest| rest.is_bare || rest.heights.contains(&height))
+            };
+            let estate = |way| (way, Estate::of(&sources(way), asked, table));
+            self.estates = ways.into_iter().map(estate).collect();
         }
         self.estates.first()?;
         let waited = now - *self.enough_at.get_or_insert(now);

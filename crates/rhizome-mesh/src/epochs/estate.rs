@@ -2,10 +2,10 @@
 //!
 //! A block may have been confirmed unless the sources that do not hold it are [enough](Sources::is_enough). So one that
 //! only a liar names holds a witness back only until the others have answered. A witness that merely returns has seen
-//! every handover, so it owes no block that few have: a copy would make a producer's stray pass for a confirmed one.
+//! every handover, so it [puts off](Sources::may_put_off) a block that few have until further witnesses have answered.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rhizome_multicast::config::EARLY_BLOCKS;
 use rhizome_overlay::PublicKey;
@@ -16,8 +16,9 @@ use crate::table::Table;
 
 struct Claim {
     hash: BlockHash,
-    /// The weight of the sources that hold the block.
-    weight: u128,
+    /// The weight of the sources that take the block for the likeliest. Of equals, the one that a returning witness
+    /// has not delivered goes first, so that the witness gives no receipt there.
+    rank: (u128, bool),
     /// They are not all liars.
     is_attested: bool,
 }
@@ -25,8 +26,10 @@ struct Claim {
 pub(super) struct Estate {
     /// The blocks that may have been confirmed at each height, the likeliest first.
     claims: BTreeMap<Height, Vec<Claim>>,
-    /// A [stray](Sources::is_stray) is left out that a further source may yet show to be confirmed.
+    /// A block is left out, which a further source may yet show to be confirmed.
     has_strays: bool,
+    /// The heights at which such a block is only put off, and is not stored.
+    pub put_off: BTreeSet<Height>,
 }
 
 /// What a witness lacks of an [`Estate`].
@@ -43,10 +46,12 @@ pub(crate) struct Owed {
 }
 
 impl Estate {
-    pub fn of(sources: &Sources<'_>, table: &Table) -> Estate {
+    /// The estate at the heights that are `asked` for.
+    pub fn of(sources: &Sources<'_>, asked: impl Fn(Height) -> bool, table: &Table) -> Estate {
         let mut holders = BTreeMap::<BlockName, Vec<&PublicKey>>::new();
         for (key, sheet) in sources.sheets {
-            sheet.held().for_each(|name| holders.entry(name).or_default().push(key));
+            let held = sheet.held().filter(|name| asked(name.height));
+            held.for_each(|name| holders.entry(name).or_default().push(key));
         }
         let me = &sources.candidate.me;
         for entry in table.newest_first().filter(|entry| entry.is_delivered) {
@@ -56,23 +61,33 @@ impl Estate {
         }
         // Most blocks have the same holders, and each test weighs whole sets.
         let (mut verdicts, mut claims) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        let mut has_strays = false;
-        for (&BlockName { height, hash }, holders) in &holders {
-            let holds = |key: &PublicKey| holders.binary_search(&key).is_ok();
-            let (may_be_confirmed, is_stray, weight, is_attested) =
+        let (mut has_strays, mut put_off) = (false, BTreeSet::new());
+        for (&name @ BlockName { height, hash }, holders) in &holders {
+            let (judges, holds) =
+                (sources.judges(), |key: &PublicKey| holders.binary_search(&key).is_ok());
+            let (may_be_confirmed, is_stray, may_put_off, weight, is_attested) =
                 *verdicts.entry(holders).or_insert_with(|| {
-                    let judges = sources.judges();
-                    let (weight, is_attested) = (judges.weight(holds), judges.is_third(holds));
-                    let is_stray = sources.is_stray(&holds);
-                    (!sources.is_enough(&|key| !holds(key)), is_stray, weight, is_attested)
+                    (
+                        !sources.is_enough(&|key| !holds(key)),
+                        sources.is_stray(&holds),
+                        sources.may_put_off(&holds),
+                        judges.weight(holds),
+                        judges.is_third(holds),
+                    )
                 });
-            has_strays |= may_be_confirmed && is_stray && height > table.floor();
-            if may_be_confirmed && !is_stray {
-                claims.entry(height).or_default().push(Claim { hash, weight, is_attested });
+            if may_be_confirmed && !is_stray && !may_put_off {
+                let doubters =
+                    sources.sheets.iter().filter(|(_, sheet)| sheet.further.contains(&name));
+                let doubt: u128 = doubters.map(|(key, _)| u128::from(judges.weight_of(key))).sum();
+                let rank = (weight - doubt, sources.is_return() && !holds(me));
+                claims.entry(height).or_default().push(Claim { hash, rank, is_attested });
+            } else if may_be_confirmed && height > table.floor() {
+                has_strays = true;
+                put_off.extend((!is_stray && !table.is_stored(name)).then_some(height));
             }
         }
-        claims.values_mut().for_each(|claims| claims.sort_by_key(|claim| Reverse(claim.weight)));
-        Estate { claims, has_strays }
+        claims.values_mut().for_each(|claims| claims.sort_by_key(|claim| Reverse(claim.rank)));
+        Estate { claims, has_strays, put_off }
     }
 
     /// The blocks at a height, the likeliest first.

@@ -16,7 +16,7 @@
 //! | Moving on | A quorum in office and a quorum of the wished set share the wish. A newcomer counts once it has caught up. |
 //! | Following | A third of the node's witnesses or of its wished set name a later epoch, or of their predecessors during the handover. So newcomers that would be a quorum must first join without stake. |
 //! | Taking office | The witness has copied from a quorum of the old ones, or from a third of those in office. After an empty disk it needs sound witnesses that meet every quorum, and most of the others. Empty disks begin an epoch only if the roster has no `genesis`, or an open one. |
-//! | Returning | After any start, a witness in office gives no receipt and no vote until it has copied from most of the others. |
+//! | Returning | After any start, a witness in office gives no receipt and no vote until it has copied from most of the others. It goes on asking about blocks that those leave in doubt. |
 
 mod copy;
 mod epoch;
@@ -41,7 +41,7 @@ use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::Spans;
 use rhizome_wire::wire::{Digest, Frame, Names, Phase, Post};
 
-use self::copy::Copy;
+use self::copy::{Copy, Rest};
 pub use self::epoch::Epoch;
 use self::epoch::NONE;
 pub(crate) use self::estate::Owed;
@@ -203,6 +203,15 @@ impl Epochs {
         self.copy.as_ref().map(|copy| &copy.owed)
     }
 
+    /// Whether this witness has returned on the word of too few others to know all that it has vouched for.
+    pub fn is_unsure(&self) -> bool {
+        self.rest().is_some_and(|rest| rest.is_bare)
+    }
+
+    fn rest(&self) -> Option<&Rest> {
+        self.copy.as_ref()?.rest.as_ref()
+    }
+
     /// The blocks that this node's sources may have confirmed at a height, the likeliest first.
     pub fn names_to_copy(&self, height: Height) -> impl Iterator<Item = BlockHash> {
         self.copy.iter().flat_map(move |copy| copy.names_at(height))
@@ -240,7 +249,8 @@ impl Epochs {
             absent: witnesses.keys().filter(|key| !is_up(key)).collect(),
             is_witness: witnesses.contains(&self.me),
             is_in_office: own.is_in_office(),
-            blocks_to_copy: self.owed().map_or(0, |owed| owed.count),
+            blocks_to_copy: (self.owed().map_or(0, |owed| owed.count))
+                .max(self.rest().map_or(0, |rest| rest.heights.len())),
             is_changing,
             change_waits_for: concerned
                 .into_iter()
@@ -364,7 +374,7 @@ impl Epochs {
             self.handed_over_at = Some(now);
         }
         if self.epoch() != Some(&record.epoch)
-            || record.phase == Phase::InOffice && !self.is_returning
+            || record.phase == Phase::InOffice && self.phase() != Phase::InOffice
         {
             (self.fetch, self.copy) = (None, None);
         }
@@ -570,7 +580,7 @@ impl Epochs {
     }
 
     fn is_candidate(&self) -> bool {
-        (self.phase() != Phase::InOffice || self.is_returning)
+        (self.phase() != Phase::InOffice || self.is_returning || self.rest().is_some())
             && self.epoch().is_some_and(|epoch| epoch.witnesses.contains(&self.me))
     }
 
@@ -582,7 +592,10 @@ impl Epochs {
         own: &Holdings<'_>,
         requests: &mut Vec<(PublicKey, Frame<'static>)>,
     ) {
-        let (post, roster, floor) = (self.post(), own.table.roster(), own.table.floor());
+        let (mut post, roster, floor) = (self.post(), own.table.roster(), own.table.floor());
+        if self.rest().is_some() {
+            post.phase = Phase::Returning;
+        }
         let Some(record @ Record { epoch, phase, limits, .. }) = &self.record else { return };
         let posts = self.concerned().filter_map(|key| Some((key, self.roll.last(&key)?))).collect();
         let awaits_posts = self.concerned().any(|key| self.roll.last(&key).is_none());
@@ -596,9 +609,11 @@ impl Epochs {
             Copy::new(now, stamp, floor, legacy)
         });
         match copy.conclude(now, &candidate, own.table) {
-            Some(_) if self.is_returning => {
-                (self.is_returning, self.copy) = (false, None);
-                return;
+            Some(_) if post.phase == Phase::Returning => {
+                self.is_returning = false;
+                if !copy.keep_rest(floor) {
+                    return self.copy = None;
+                }
             }
             Some(limits) => {
                 return self.save(now, Record { phase: Phase::InOffice, limits, ..record.clone() });

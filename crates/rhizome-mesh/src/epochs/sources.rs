@@ -83,7 +83,7 @@ pub(super) enum Way {
     /// The witness was in office before its start, and most of the others have answered.
     Return,
     /// The same with a bare quorum that includes the witness, after the others have had time. Two of three equals could
-    /// otherwise not restart.
+    /// otherwise not restart. The witness stays [unsure](super::Epochs::is_unsure) until it has heard the third.
     BareReturn,
 }
 
@@ -131,15 +131,22 @@ impl Sources<'_> {
                 || self.has_no_loss(witnesses, votes, true) && has_most_others())
     }
 
-    /// Whether a returning witness may leave out a block that these members hold: they are few, or it had no quorum
-    /// even with the witness's own receipt.
+    /// Whether a returning witness may leave out a block that these members hold: it had no quorum even with the
+    /// witness's own receipt.
     pub fn is_stray(&self, holds: Votes<'_>) -> bool {
-        let (candidate, witnesses) = (self.candidate, &self.candidate.epoch.witnesses);
-        let lacks = |key: &PublicKey| !holds(key);
-        let denies = self.those(&lacks, |post| candidate.epoch.is_served_by(post));
+        let (epoch, lacks) = (self.candidate.epoch, |key: &PublicKey| !holds(key));
+        let denies = self.those(&lacks, |post| epoch.is_served_by(post));
+        self.is_return() && epoch.witnesses.meets_every_quorum(denies)
+    }
+
+    /// Whether it may take office before it knows that. The block can have been confirmed only if the witness's disk
+    /// is old, and a copy would make a producer's stray pass for a confirmed block.
+    pub fn may_put_off(&self, holds: Votes<'_>) -> bool {
+        self.is_return() && !self.judges().is_third(holds) && !self.candidate.is_heavy()
+    }
+
+    pub fn is_return(&self) -> bool {
         matches!(self.way, Way::Return | Way::BareReturn)
-            && (!witnesses.is_third(holds) && !candidate.is_heavy()
-                || !witnesses.is_quorum(|key| !denies(key)))
     }
 
     /// Whether these members of a set cannot all have lost a confirmed block with their disks. Nothing is confirmed

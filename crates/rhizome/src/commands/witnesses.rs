@@ -29,6 +29,11 @@ pub fn problems(status: &Status) -> Vec<String> {
             "it is a witness of epoch {}, and cannot take office until {until}",
             epoch.number
         ));
+    } else if epoch.blocks_to_copy > 0 {
+        problems.push(format!(
+            "{} of the others' blocks may have been confirmed before its start, and it has yet to copy them or rule that out",
+            epoch.blocks_to_copy
+        ));
     }
     let others = epoch.absent.iter().filter(|key| **key != status.key);
     problems.extend(others.map(|key| format!("absent witness {}", name(status, key))));
