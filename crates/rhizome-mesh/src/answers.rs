@@ -57,7 +57,8 @@ pub fn names(
         };
         let (height, hash, is_held) = (entry.height(), entry.header.hash(), entry.is_vote());
         // Polls list a node's own block before it is stored, and a node that inquires about that height needs its name.
-        (entry.is_delivered || is_held && height == *request.heights.end()).then_some(Name {
+        let is_named = entry.is_delivered && !table.is_premature(entry.header.name());
+        (is_named || is_held && height == *request.heights.end()).then_some(Name {
             height,
             hash,
             previous,

@@ -227,9 +227,7 @@ fn a_confirmed_block_that_is_put_again_is_confirmed_although_witnesses_have_canc
     assert_eq!(put_again(&mut net, 0, 1), "Ok(())");
 }
 
-/// See `journal/bugs/handover-shuts-an-early-block.md`.
 #[test]
-#[should_panic = "a 409 at an undisputed height"]
 fn a_block_beyond_the_horizon_during_a_handover_is_confirmed_afterwards() {
     let mut net = running(5, staked(5, 0..3));
     confirm_all(&mut net, 1..=30);

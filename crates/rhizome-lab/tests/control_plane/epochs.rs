@@ -339,9 +339,7 @@ fn two_of_three_go_on_after_one_of_them_has_restarted() {
     assert_eq!(put(&mut net, 0, 2), Ok(()));
 }
 
-/// Open: see `journal/bugs/ld12-two-of-three-confirm-nothing-under-any.md`.
 #[test]
-#[should_panic = "two of three confirm nothing"]
 fn two_of_three_confirm_although_two_members_may_sign_any_height() {
     let mut net = running(5, staked(5, 0..3));
     assert_eq!(put(&mut net, 0, 1), Ok(()));

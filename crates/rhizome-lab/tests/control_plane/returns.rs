@@ -139,3 +139,25 @@ fn restore_two_in_turn(cut_ms: u64) {
     }
     assert!(!net.confirm(1, 1).is_safe());
 }
+
+#[test]
+fn one_of_three_with_an_old_disk_confirms_no_rival_while_the_holder_is_away() {
+    for (witnesses, restored) in [(0..3, 2), (0..3, 1), (1..4, 2), (2..5, 3)] {
+        let mut net = running(7, staked(7, witnesses.clone()));
+        let backup = net.nodes[restored].disk.clone();
+        let holder = if witnesses.contains(&0) { 0 } else { witnesses.end - 1 };
+        cut_off(&mut net, [0, holder, restored, 6]);
+        net.run(10_000);
+        assert_eq!(put(&mut net, 0, 1), Ok(()));
+        cut_off(&mut net, [0, holder, 6]);
+        net.nodes[restored].disk = backup;
+        net.start(restored);
+        net.run(20_000);
+        assert!(put(&mut net, 1, 1).is_err(), "two 201s among {witnesses:?}");
+        cut_off(&mut net, []);
+        net.run(20_000);
+        let rival = net.signed.iter().any(|header| header.name() == name(&net, 1, 1));
+        assert!(!rival || !net.confirm(1, 1).is_safe(), "two 201s among {witnesses:?}");
+        assert_eq!(put(&mut net, 0, 2), Ok(()));
+    }
+}

@@ -71,9 +71,22 @@ impl<B: Backend> Mesh<B> {
         self.roster().genesis().is_some_and(|line| height.0 <= line.above)
     }
 
-    /// The one block at a height that gets this node's receipt now. It is stored, and the host has a use for it. A rival
-    /// that the host has fetched gets none.
+    /// The one block at a height that gets this node's receipt now. That is its [choice](Self::chosen), unless the
+    /// node would not name the block to other witnesses.
     pub fn vouched(&self, height: Height) -> Option<BlockName> {
+        self.chosen(height).filter(|&name| !self.table.is_premature(name))
+    }
+
+    /// The one block at a height for which this node counts itself as a witness. It is stored, and the host has a use
+    /// for it. A rival that the host has fetched is not.
+    pub fn chosen(&self, height: Height) -> Option<BlockName> {
+        // With an old disk, this node may have vouched for another producer's block.
+        let roster = self.roster();
+        let mut producers =
+            roster.producers().iter().filter(|&&id| roster.may_produce(id, height.0));
+        if self.epochs.is_unsure() && producers.nth(1).is_some() {
+            return None;
+        }
         let header = match self.epochs.limits().bound_to(height, &self.table) {
             Some(header) => Some(header).filter(|header| {
                 self.holds(header.name())

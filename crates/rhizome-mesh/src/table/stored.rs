@@ -41,6 +41,12 @@ impl Table {
         }
     }
 
+    /// Whether this node has signed a block beyond its horizon, and so has given no receipt for it.
+    pub fn is_premature(&self, name: BlockName) -> bool {
+        self.listed(name.height)
+            .is_some_and(|entry| entry.is_premature && entry.header.name() == name)
+    }
+
     /// Whether an inherited block is stored, and the roster admits it.
     pub fn offers(&self, block: &Heirloom) -> bool {
         !block.is_lost && block.header.fields().fits(&self.roster)

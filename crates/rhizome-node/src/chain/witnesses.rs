@@ -119,7 +119,7 @@ impl Witnesses {
         has_it: bool,
         (height, may_have_used): (Height, bool),
     ) -> bool {
-        // Two quorums of three may share only this node. So one other suffices only where nobody else can have asked it.
+        // Two quorums of three share only one node, and without epochs that one vouches at once after a lost disk.
         let is_rival = |&other: &PeerId| {
             self.roster.member(other).key != self.me && self.roster.may_produce(other, height.0)
         };
@@ -127,18 +127,19 @@ impl Witnesses {
             self.roster.producers().iter().any(is_rival)
                 || self.epoch.is_none() && self.roster.len() > 3
         };
-        let is_met = if may_have_used || self.set.len() == 3 && may_have_rival() {
-            self.have_answered(votes, has_it)
-        } else if self.set.len() == 2
-            && self.roster.len() == 3
-            && !self.set.contains(&self.me)
-            && !may_have_rival()
-        {
-            // Three members can spare one. Reads, starts and handovers ask both of two equals, so they meet either.
-            self.set.is_half(votes)
-        } else {
-            self.is_quorum(votes, has_it)
-        };
+        let is_met =
+            if may_have_used || self.set.len() == 3 && self.epoch.is_none() && may_have_rival() {
+                self.have_answered(votes, has_it)
+            } else if self.set.len() == 2
+                && self.roster.len() == 3
+                && !self.set.contains(&self.me)
+                && !may_have_rival()
+            {
+                // Three members can spare one. Reads, starts and handovers ask both of two equals, so they meet either.
+                self.set.is_half(votes)
+            } else {
+                self.is_quorum(votes, has_it)
+            };
         self.is_off || is_met && self.polled.is_half(votes)
     }
 
