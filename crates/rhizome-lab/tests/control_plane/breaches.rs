@@ -490,9 +490,7 @@ fn a_handover_ends_although_a_liar_has_filled_each_witness_with_other_early_bloc
     assert_eq!(put(&mut net, 0, 2), Ok(()), "{}", posts(&mut net, 0..3));
 }
 
-/// Open: see `journal/bugs/ld10-steady-changes-of-stake-stop-handovers.md`.
 #[test]
-#[should_panic = "no epoch has begun for 40 s"]
 fn handovers_go_on_while_hosts_load_a_new_roster_in_turn_every_2_s() {
     let mut net = running(7, restaked(7, 0));
     let mut numbers = Vec::new();

@@ -25,6 +25,7 @@ mod fetch;
 mod record;
 mod roll;
 mod sources;
+mod wishes;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -50,12 +51,10 @@ use self::record::Record;
 pub use self::record::saved_epoch;
 use self::roll::Roll;
 use self::sources::{Candidate, Legacy};
+use self::wishes::Wishes;
 use crate::limits::Limits;
 use crate::polls::{Holdings, Office};
 
-/// A node keeps a wish this long, or until that is in office. Otherwise quick changes of the roster would let
-/// witnesses move on to different children.
-const KEEP_WISH_FOR: Duration = Duration::from_secs(10);
 /// New witnesses serve this long at least, or a chain whose stakes change all the time would confirm nothing.
 const SERVE_FOR: Duration = Duration::from_secs(3);
 /// For this long after a sign that the witnesses may have changed, the node calls the roll.
@@ -63,13 +62,6 @@ const CALL_FOR: Duration = Duration::from_secs(2);
 /// No ordinary handover leaves most of the old witnesses in office for this long after a node has moved on.
 const ABANDONED_AFTER: Duration = Duration::from_secs(1);
 const ONLOOKERS: usize = 8;
-
-/// A set of witnesses with its digest.
-#[derive(Clone, Default)]
-struct Wish {
-    set: WitnessSet,
-    digest: Digest,
-}
 
 /// A record that the disk has yet to sync.
 struct Unsaved {
@@ -94,10 +86,12 @@ pub(crate) struct Epochs {
     is_leaving: bool,
     /// See [`Mesh::set_recalling`](crate::Mesh::set_recalling).
     pub is_recalling: bool,
-    /// The roster's wish, and the run of terms that it is for.
-    filed: (Wish, usize),
-    /// The wish that this node tells of, and since when.
-    wish: (Wish, Time),
+    /// The roster disowns blocks that this node [defends](Recovered::defended). Witnesses that it had chosen would close
+    /// their heights, so the node wishes for no handover.
+    pub is_objecting: bool,
+    wishes: Wishes,
+    /// The run of terms that the roster's wish is for.
+    run: usize,
     /// The epoch that the roster's `genesis` names, if the roster has its witnesses.
     genesis: Option<Epoch>,
     /// The roster's line.
@@ -133,8 +127,9 @@ impl Epochs {
             is_hidden: false,
             is_leaving: false,
             is_recalling: false,
-            filed: Default::default(),
-            wish: Default::default(),
+            is_objecting: !recovered.defended.is_empty(),
+            wishes: Wishes::default(),
+            run: 0,
             genesis: None,
             line: None,
             onlookers: Vec::new(),
@@ -163,7 +158,7 @@ impl Epochs {
     pub fn office(&self) -> Office<'_> {
         Office {
             post: self.post(),
-            witnesses: self.epoch().map_or(&self.filed.0.set, |epoch| &epoch.witnesses),
+            witnesses: self.epoch().map_or(&self.wishes.filed().set, |epoch| &epoch.witnesses),
             predecessors: (self.epoch().map(|epoch| &epoch.predecessors))
                 .filter(|_| matches!(self.abandoned, Some((_, true)))),
         }
@@ -181,7 +176,8 @@ impl Epochs {
         };
         let (number, epoch, parent) = (self.epoch())
             .map_or((0, NONE, NONE), |epoch| (epoch.number, epoch.digest(), epoch.parent));
-        Post { phase, number, epoch, parent, wish: self.wish.0.digest }
+        let wish = if self.objects() { NONE } else { self.wishes.told().digest };
+        Post { phase, number, epoch, parent, wish }
     }
 
     pub fn limits(&self) -> &Limits {
@@ -226,7 +222,7 @@ impl Epochs {
         let post =
             |key: &PublicKey| if *key == self.me { Some(&own) } else { self.roll.present(key) };
         let is_up = |key: &PublicKey| post(key).is_some_and(|post| epoch.is_served_by(post));
-        let (witnesses, wish) = (&epoch.witnesses, &self.filed.0);
+        let (witnesses, wish) = (&epoch.witnesses, self.wishes.filed());
         let (witnesses_up, witnesses_needed) =
             witnesses.progress(is_up, |up| witnesses.is_quorum(up));
         let is_changing = !wish.set.is_empty() && wish.set != *witnesses;
@@ -262,15 +258,12 @@ impl Epochs {
     // ---- Input ----
 
     pub fn handle_roster(&mut self, now: Time, roster: &Roster, next_height: Height) {
-        let set = roster.wish(next_height.0);
-        self.filed = (Wish { digest: set.digest(), set }, roster.terms().run_of(next_height.0));
-        if self.wish.0.set.is_empty() {
-            self.wish = (self.filed.0.clone(), now);
-        }
+        self.wishes.file(now, roster.wish(next_height.0));
+        self.run = roster.terms().run_of(next_height.0);
         let others = roster
             .public_members()
             .map(|member| member.key)
-            .filter(|key| *key != self.me && !self.filed.0.set.contains(key));
+            .filter(|key| *key != self.me && !self.wishes.filed().set.contains(key));
         let (before, after) = others.partition::<Vec<_>, _>(|key| *key < self.me);
         self.onlookers = after.into_iter().chain(before).take(ONLOOKERS).collect();
         self.line = roster.genesis();
@@ -395,7 +388,7 @@ impl Epochs {
         own: &Holdings<'_>,
     ) -> Vec<(PeerId, Frame<'static>)> {
         let (roster, next_height) = (own.table.roster(), own.next_height());
-        if self.filed.1 != roster.terms().run_of(next_height.0) {
+        if self.run != roster.terms().run_of(next_height.0) {
             self.handle_roster(now, roster, next_height);
         }
         if !self.is_active {
@@ -452,15 +445,34 @@ impl Epochs {
     }
 
     fn review_wish(&mut self, now: Time) {
-        let ((filed, _), (wish, since)) = (&self.filed, &self.wish);
-        let is_granted = |epoch: &Epoch| self.is_established() && epoch.witnesses == wish.set;
-        if filed.digest != wish.digest
-            && self.handed_over_at.is_none_or(|at| now - at >= SERVE_FOR)
-            && (now - *since >= KEEP_WISH_FOR || self.epoch().is_none_or(is_granted))
+        let told = self.wishes.told().digest;
+        if self.wishes.filed().digest == told
+            || self.handed_over_at.is_some_and(|at| now - at < SERVE_FOR)
         {
-            self.wish = (filed.clone(), now);
+            return;
+        }
+        let mut wishes = std::mem::take(&mut self.wishes);
+        let is_granted =
+            |epoch: &Epoch| self.is_established() && epoch.witnesses == wishes.told().set;
+        let is_granted = self.epoch().is_none_or(is_granted);
+        if let Some(epoch) = self.epoch()
+            && !self.roll.all_fresh(now).any(|post| post.parent == epoch.digest())
+        {
+            wishes.join(now, |later| {
+                let tells =
+                    |post: &Post| post.epoch == epoch.digest() && later.contains(&post.wish);
+                epoch
+                    .witnesses
+                    .meets_every_quorum(|key| self.roll.fresh(now, key).is_some_and(tells))
+            });
+        }
+        if wishes.told().digest == told {
+            wishes.renew(now, is_granted);
+        }
+        if wishes.told().digest != told {
             self.roll.stir(now);
         }
+        self.wishes = wishes;
     }
 
     /// The epoch to move to, if this node has it. Otherwise it may ask for a page of one.
@@ -510,7 +522,7 @@ impl Epochs {
                 || (post.number.checked_sub(1), post.parent) == (Some(number), digest)
         });
         let Some(own) = self.epoch() else {
-            return !self.has_ended(number) && self.wish.0.set.is_third(names);
+            return !self.has_ended(number) && self.wishes.told().set.is_third(names);
         };
         if number > own.number {
             // Those who have handed over may since have turned hostile.
@@ -518,7 +530,7 @@ impl Epochs {
                 !self.is_established() && own.predecessors.is_third(&names);
             is_led_by_predecessors
                 || own.witnesses.is_third(&names)
-                || self.wish.0.set.is_third(&names)
+                || self.wishes.told().set.is_third(&names)
         } else if (number, parent) != (own.number, own.parent)
             || self.is_established() && !own.is_founding()
         {
@@ -533,7 +545,7 @@ impl Epochs {
 
     /// The epoch that would give this node's wish the office, unless it has it or needs another founding.
     fn epoch_for_wish(&self) -> Option<Epoch> {
-        let wish = &self.wish.0.set;
+        let wish = &self.wishes.told().set;
         match self.epoch() {
             _ if wish.is_empty() => None,
             Some(own) => (own.witnesses != *wish).then(|| own.child(wish.clone())),
@@ -544,8 +556,8 @@ impl Epochs {
 
     /// That epoch, once enough members wish for it too.
     fn wished_epoch(&self, now: Time) -> Option<Epoch> {
-        let (own, Wish { set: wish, .. }) = (self.post(), &self.wish.0);
-        if own.epoch != NONE && !own.has_taken_office() {
+        let (own, wish) = (self.post(), &self.wishes.told().set);
+        if own.epoch != NONE && !own.has_taken_office() || self.objects() {
             return None;
         }
         let next = self.epoch_for_wish()?;
@@ -635,7 +647,7 @@ impl Epochs {
     /// Whether this node needs posts beyond those that the answers to its polls bring.
     fn is_listening(&self, now: Time) -> bool {
         let Some(epoch) = self.epoch() else { return true };
-        let wish = &self.wish.0.set;
+        let wish = &self.wishes.told().set;
         let has_a_say = epoch.witnesses.contains(&self.me) || wish.contains(&self.me);
         now < self.call_until
             || self.is_hidden
@@ -649,7 +661,7 @@ impl Epochs {
             self.epoch().into_iter().flat_map(|epoch| [&epoch.witnesses, &epoch.predecessors]);
         let onlookers =
             self.asks_onlookers().then_some(&self.onlookers).into_iter().flatten().copied();
-        sets.chain([&self.wish.0.set])
+        sets.chain([&self.wishes.told().set])
             .flat_map(WitnessSet::keys)
             .filter(|key| *key != self.me)
             .chain(onlookers)
@@ -668,6 +680,10 @@ impl Epochs {
         move |key| {
             if *key == self.me { test(&own) } else { self.roll.fresh(now, key).is_some_and(&test) }
         }
+    }
+
+    fn objects(&self) -> bool {
+        self.is_objecting && self.epoch().is_some()
     }
 
     fn is_established(&self) -> bool {

@@ -157,6 +157,7 @@ impl<B: Backend> Mesh<B> {
     }
 
     pub(super) fn review_epoch(&mut self, now: Time) {
+        self.epochs.is_objecting = !self.polls.defended.is_empty();
         // Another survey may begin at the same time, and must have another stamp.
         let (own, stamp) =
             (Holdings { table: &self.table, gate: &self.gate }, self.polls.stamp(now).swap_bytes());

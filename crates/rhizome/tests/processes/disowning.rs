@@ -164,9 +164,7 @@ fn a_start_that_disowns_blocks_stops_the_chain_and_none_is_lost_denied_or_replac
     }
 }
 
-/// Open: see `journal/bugs/sr1-objection-ends-without-consent.md`.
 #[test]
-#[should_panic = "the objection has ended without consent"]
 fn witnesses_that_a_disowning_roster_has_chosen_cannot_show_that_a_block_was_unconfirmed() {
     let (mut network, members) = laid_out(7, |layout| layout.nodes[1].producer = true);
     let first = taking_turns(&members, &[0, 1, 2, 3, 4, 5, 6]);
