@@ -980,9 +980,7 @@ fn nor_is_it_ready_once_that_term_has_begun() {
     assert!(!net.is_ready(3), "it lacks a confirmed block");
 }
 
-/// Open: see `journal/bugs/rc5-hub-is-never-ready-after-a-restart.md`.
 #[test]
-#[should_panic = "they wait for each other"]
 fn the_only_public_member_is_ready_again_after_most_of_its_pins_have_restarted() {
     let mut all = members(4, 1);
     let hidden = [0, 2, 3];

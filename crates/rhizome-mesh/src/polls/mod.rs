@@ -370,6 +370,10 @@ impl Polls {
         self.former.take_if(|former| now - former.ended_at > STALE_AFTER);
         self.review(now, own);
         self.review_defended(own.table.floor());
+        // Pins that have just started catch up only on this node's word. So it makes do with theirs, as after a start.
+        if self.witnesses.panel.is_of_dependants(&config.roster) && self.is_stale(now) {
+            self.asker.is_settled = false;
+        }
     }
 
     /// Whether the lot answers and vouches for this node, and the witnesses have been read lately.

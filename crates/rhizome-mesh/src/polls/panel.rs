@@ -146,6 +146,11 @@ impl Panel {
         matches!(self.kind, Kind::Pins { .. })
     }
 
+    /// Whether the members go by this node's word in turn, since no other member is public.
+    pub fn is_of_dependants(&self, roster: &Roster) -> bool {
+        self.kind == Kind::Filed && roster.public_len() < 2
+    }
+
     pub fn key_of(&self, member: PeerId) -> Option<PublicKey> {
         self.members.iter().find(|&&(id, _)| id == member).map(|&(_, key)| key)
     }
