@@ -72,7 +72,7 @@ pub(crate) struct Inquiries {
     by_height: BTreeMap<Height, Inquiry>,
     /// There is one at a time, since members ration their answers.
     round: Option<Round>,
-    rechecks: Rechecks,
+    pub rechecks: Rechecks,
     pub canvasses: Canvasses,
     was_up_to_date: bool,
 }
@@ -266,11 +266,12 @@ impl Inquiry {
         table: &mut Table,
         gate: &mut Gate,
     ) -> bool {
-        if table.lacks(name.height) {
+        let is_unheard = table.lacks(name.height) && gate.may_admit(name.height).is_none();
+        if table.lacks(name.height) && !is_unheard {
             gate.handle_named(name.height, is_refused(name, table, gate));
             self.fail(now);
         }
-        self.sought = table.aim_at(name, is_outvoted).then_some(name.hash);
+        self.sought = (is_unheard || table.aim_at(name, is_outvoted)).then_some(name.hash);
         self.sought.is_some()
     }
 

@@ -1,10 +1,11 @@
-//! Asking pins, with each poll, what may have been confirmed at the heights of blocks that this node refuses.
+//! Asking pins, with each poll, what may have been confirmed at the heights of blocks that this node refuses, and at
+//! those for which no pin offers a block.
 //!
 //! A pin's votes list such a height whichever block the members hold there, so they do not show when a winner is
 //! confirmed. Its [tally](crate::canvass) does.
 //!
 //! Invariants:
-//! - A node that refuses no block asks nothing.
+//! - A node that refuses no block, and is offered all that it needs, asks nothing.
 //! - A pin's vote counts only as of that pin's latest tally which names no block of use.
 //! - The pins take turns to name the block that is sought, so a liar costs one search in each turn.
 
@@ -16,13 +17,18 @@ use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::wire::Tally;
 
 use crate::canvass::Canvasses;
+use crate::inventories::Inventories;
 use crate::polls::{Holdings, OWN_TURN, Polls};
+use crate::table::Entry;
 
 /// A block may still be spreading, so those who have named none are asked once more after this time.
 pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(400);
 
 /// How long a survey waits for over half to agree, before it goes by fewer.
 pub(crate) const SETTLE_AFTER: Duration = Duration::from_millis(800);
+
+/// A pin that offers no block this long after it has listed the height has waived or pruned it.
+const OFFERED_WITHIN: Duration = Duration::from_secs(1);
 
 /// A pin names a block that this node does not refuse.
 struct Lead {
@@ -32,12 +38,31 @@ struct Lead {
 
 #[derive(Default)]
 pub(crate) struct Rechecks {
-    /// A refused block at each height that the pins are asked about.
-    watched: BTreeMap<Height, BlockName>,
+    /// The heights that the pins are asked about, each with a refused block if there is one.
+    watched: BTreeMap<Height, Option<BlockName>>,
+    /// The needed heights that have no offer, and since when.
+    unoffered: BTreeMap<Height, Time>,
     leads: BTreeMap<Height, Lead>,
 }
 
 impl Rechecks {
+    /// Notes the heights that the pins' votes list, and that catching up will not bring.
+    pub fn review_unoffered(
+        &mut self,
+        now: Time,
+        (own, inventories): (&Holdings<'_>, &Inventories),
+        polls: &Polls,
+    ) {
+        let needed = polls.is_second_hand().then(|| polls.needed(own)).into_iter().flatten();
+        let unoffered = needed.filter(|&height| {
+            let is_lacking = (own.table.listed(height))
+                .map_or(own.gate.may_admit(height).is_none(), Entry::is_lacking);
+            is_lacking && !own.is_settled(height) && !inventories.is_on_offer(height)
+        });
+        let since = |height| (height, self.unoffered.get(&height).copied().unwrap_or(now));
+        self.unoffered = unoffered.map(since).collect();
+    }
+
     /// Excuses the votes that the tallies so far allow, and asks for newer ones.
     pub fn handle_upkeep(
         &mut self,
@@ -47,10 +72,12 @@ impl Rechecks {
         polls: &mut Polls,
     ) {
         let refused = stuck.iter().filter(|_| polls.is_second_hand()).filter_map(|&height| {
-            let known = self.watched.get(&height).copied().filter(|&name| own.refuses(name));
-            Some((height, known.or_else(|| own.refused_at(height))?))
+            let known = self.watched.get(&height).copied().flatten();
+            let known = known.filter(|&name| own.refuses(name));
+            Some((height, Some(known.or_else(|| own.refused_at(height))?)))
         });
-        self.watched = refused.collect();
+        let unoffered = self.unoffered.iter().filter(|&(_, &since)| now - since >= OFFERED_WITHIN);
+        self.watched = unoffered.map(|(&height, _)| (height, None)).chain(refused).collect();
         if self.watched.is_empty() {
             return self.leads.clear();
         }
@@ -62,10 +89,10 @@ impl Rechecks {
             let mut has_lead = false;
             for (pin, report) in canvasses.reports(height) {
                 let names = || report.tally.hashes().map(|hash| BlockName { height, hash });
-                if names().all(|name| own.refuses(name)) {
-                    polls.excuse(pin, names().next().unwrap_or(refused), report.as_of());
-                } else {
+                if !names().all(|name| own.refuses(name)) {
                     has_lead = true;
+                } else if let Some(refused) = names().next().or(refused) {
+                    polls.excuse(pin, refused, report.as_of());
                 }
             }
             if has_lead {
@@ -84,7 +111,7 @@ impl Rechecks {
 
     /// Asks about a refused block's height from now on, although another header may be listed there.
     pub fn watch(&mut self, refused: BlockName) {
-        self.watched.insert(refused.height, refused);
+        self.watched.insert(refused.height, Some(refused));
     }
 
     pub fn watches(&self, height: Height) -> bool {

@@ -153,16 +153,12 @@ fn three_with_the_rest_lead_a_node_and_so_do_two_of_them() {
     }
 }
 
-/// Open: see `journal/bugs/b54-follower-stays-unready.md`.
 #[test]
-#[should_panic = "the follower stays unready"]
 fn a_follower_gets_ready_although_its_pin_keeps_fewer_blocks() {
     assert_a_late_follower_gets_ready(|net| net.nodes[3].config.retain_blocks = 16, |_| {});
 }
 
-/// Open: see `journal/bugs/b54-follower-stays-unready.md`.
 #[test]
-#[should_panic = "the follower stays unready"]
 fn a_follower_gets_ready_although_its_only_pin_has_cancelled_a_confirmed_block() {
     let cancel = |net: &mut Net| {
         let (now, name) = (net.now, net.dud(0, 30, 0).name());

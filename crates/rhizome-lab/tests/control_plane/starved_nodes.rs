@@ -6,9 +6,7 @@ use crate::custody::{confirm_all, judge};
 use crate::epochs::{cut_off, staked};
 use crate::net::{Net, bytes, pin};
 
-/// See `journal/bugs/pins-starve-a-follower.md`.
 #[test]
-#[should_panic = "the follower is not ready"]
 fn a_follower_gets_the_block_that_its_pins_judge_has_refused() {
     let mut net = Net::new(8, staked(7, 2..6));
     (net.nodes[6].config.pins, net.nodes[7].config.pins) = (vec![pin(7)], vec![pin(6)]);

@@ -177,6 +177,7 @@ impl<B: Backend> Mesh<B> {
             &self.gate,
         );
         let own = Holdings { table: &self.table, gate: &self.gate };
+        self.inquiries.rechecks.review_unoffered(now, (&own, &self.inventories), &self.polls);
         self.inquiries.handle_upkeep(now, (&stuck, &own), &mut self.polls, &self.searches);
         let Mesh { inquiries, table, gate, .. } = self;
         let mut sought = inquiries.poll_sought(now, &mut self.polls, table, gate);
