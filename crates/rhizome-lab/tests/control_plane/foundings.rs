@@ -183,9 +183,7 @@ fn witnesses_that_were_rolled_back_with_empty_disks_do_not_pass_for_sound() {
     assert!(all_get_ready(&mut net));
 }
 
-/// Open: see `journal/bugs/ld9-empty-node-asks-the-first-terms-witnesses.md`.
 #[test]
-#[should_panic = "it never catches up"]
 fn an_emptied_witness_returns_while_the_witnesses_of_the_first_term_are_down() {
     let mut all = members(15, 3);
     for (term, producer) in all[..3].iter_mut().enumerate() {
@@ -198,9 +196,7 @@ fn an_emptied_witness_returns_while_the_witnesses_of_the_first_term_are_down() {
     assert_returns_from_an_empty_disk(net, 14, 100);
 }
 
-/// Open: see `journal/bugs/ld9-empty-node-asks-the-first-terms-witnesses.md`.
 #[test]
-#[should_panic = "it never catches up"]
 fn the_only_witness_of_an_ended_term_catches_up_from_an_empty_disk() {
     let mut all = members(4, 4);
     for (producer, (first, last)) in

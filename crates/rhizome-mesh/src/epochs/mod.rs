@@ -14,10 +14,11 @@
 //! |---|---|
 //! | Founding | Over two thirds of the wished weight share the wish, unless a third of the members asked know of another epoch. A roster's `genesis` names the only epoch that may be founded. |
 //! | Moving on | A quorum in office and a quorum of the wished set share the wish. A newcomer counts once it has caught up. |
-//! | Following | A third of the node's witnesses or of its wished set name a later epoch, or of their predecessors during the handover. So newcomers that would be a quorum must first join without stake. |
+//! | Following | A third of the node's witnesses or of its wished set name a later epoch, or of their predecessors during the handover. So newcomers that would be a quorum must first join without stake. A node that has lost its disk also takes its [bearings]. |
 //! | Taking office | The witness has copied from a quorum of the old ones, or from a third of those in office. After an empty disk it needs sound witnesses that meet every quorum, and most of the others. Empty disks begin an epoch only if the roster has no `genesis`, or an open one. |
 //! | Returning | After any start, a witness in office gives no receipt and no vote until it has copied from most of the others. It goes on asking about blocks that those leave in doubt. |
 
+mod bearings;
 mod copy;
 mod epoch;
 mod estate;
@@ -42,6 +43,7 @@ use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::Spans;
 use rhizome_wire::wire::{Digest, Frame, Names, Phase, Post};
 
+use self::bearings::Bearings;
 use self::copy::{Copy, Rest};
 pub use self::epoch::Epoch;
 use self::epoch::NONE;
@@ -104,6 +106,7 @@ pub(crate) struct Epochs {
     foundable_since: Option<Time>,
     /// Since when most of the predecessors have been seen in office still, and whether that is long.
     abandoned: Option<(Time, bool)>,
+    bearings: Bearings,
     roll: Roll,
     call_until: Time,
     fetch: Option<Fetch>,
@@ -135,6 +138,7 @@ impl Epochs {
             onlookers: Vec::new(),
             foundable_since: None,
             abandoned: None,
+            bearings: Bearings::default(),
             roll,
             call_until: Time::ZERO,
             fetch: None,
@@ -266,6 +270,7 @@ impl Epochs {
             .filter(|key| *key != self.me && !self.wishes.filed().set.contains(key));
         let (before, after) = others.partition::<Vec<_>, _>(|key| *key < self.me);
         self.onlookers = after.into_iter().chain(before).take(ONLOOKERS).collect();
+        self.bearings.handle_roster();
         self.line = roster.genesis();
         self.genesis = roster.genesis().and_then(|genesis| {
             let heights = [next_height.0, genesis.above.saturating_add(1)].into_iter();
@@ -316,11 +321,14 @@ impl Epochs {
         from: PublicKey,
         (digest, page): (Digest, u8),
         bytes: &[u8],
+        roster: &Roster,
     ) {
         let fetch = self.fetch.as_mut().filter(|fetch| fetch.digest == digest);
         if let Some(epoch) = fetch.and_then(|fetch| fetch.handle_page(now, from, page, bytes))
             && self.unsaved.is_none()
-            && self.should_follow(now, (epoch.number, digest, epoch.parent))
+            && let other = (epoch.number, digest, epoch.parent)
+            && (self.should_follow(now, other)
+                || self.is_guided_to(now, other) && self.bearings.accept(&epoch, roster))
         {
             self.move_to(now, epoch);
         }
@@ -397,6 +405,8 @@ impl Epochs {
         self.review_establishment(now);
         self.review_abandonment(now);
         self.review_wish(now);
+        let may_be_lost = self.phase() == Phase::Empty || self.is_returning_heavily();
+        self.bearings.review(now, may_be_lost, roster, self.me);
         let mut requests = Vec::new();
         if self.unsaved.is_none() {
             if let Some(epoch) = self.next_epoch(now, &mut requests) {
@@ -493,8 +503,10 @@ impl Epochs {
         let others =
             BTreeSet::from_iter(others.map(|post| (Reverse(post.number), post.epoch, post.parent)));
         let mut others =
-            others.into_iter().map(|(Reverse(number), digest, parent)| (number, digest, parent));
-        let Some((_, digest, _)) = others.find(|&other| self.should_follow(now, other)) else {
+            others.iter().map(|&(Reverse(number), digest, parent)| (number, digest, parent));
+        let led = others.clone().find(|&other| self.should_follow(now, other));
+        let led = led.or_else(|| others.find(|&other| self.is_guided_to(now, other)));
+        let Some((_, digest, _)) = led else {
             self.fetch = None;
             let wished = self.wished_epoch(now);
             let is_founding = wished.as_ref().is_some_and(Epoch::is_founding);
@@ -541,6 +553,13 @@ impl Epochs {
         } else {
             own.predecessors.is_quorum(names)
         }
+    }
+
+    /// Whether this node's [bearings] point to such an epoch.
+    fn is_guided_to(&self, now: Time, (number, digest, _): (u64, Digest, Digest)) -> bool {
+        let names = self.those(now, |post| (post.number, post.epoch) == (number, digest));
+        self.epoch().map_or(!self.has_ended(number), |own| number > own.number)
+            && self.bearings.lead_to(digest, names)
     }
 
     /// The epoch that would give this node's wish the office, unless it has it or needs another founding.
@@ -611,9 +630,19 @@ impl Epochs {
         let Some(record @ Record { epoch, phase, limits, .. }) = &self.record else { return };
         let posts = self.concerned().filter_map(|key| Some((key, self.roll.last(&key)?))).collect();
         let awaits_posts = self.concerned().any(|key| self.roll.last(&key).is_none());
+        let producers = Candidate::producers_to_hear(self.me, &post, epoch, roster);
         let may_begin = self.line.is_none_or(|line| line.open);
-        let candidate =
-            Candidate { me: self.me, post, epoch, limits, cut_off, posts, may_begin, awaits_posts };
+        let candidate = Candidate {
+            me: self.me,
+            post,
+            epoch,
+            limits,
+            cut_off,
+            posts,
+            may_begin,
+            awaits_posts,
+            producers,
+        };
         let copy = self.copy.get_or_insert_with(|| {
             let has_legacy = *phase == Phase::Migrated && epoch.number == 0;
             let legacy =
@@ -635,7 +664,10 @@ impl Epochs {
         let post_of = |key: &PublicKey| self.roll.fresh(now, key).copied();
         let has_moved = |key: &PublicKey| post_of(key).is_some_and(|post| epoch.is_named_by(&post));
         let sources = epoch.predecessors.keys().chain(epoch.witnesses.keys()).filter(has_moved);
-        let sources = sources.chain(copy.legacy_members()).filter(|key| *key != self.me);
+        let sources = sources
+            .chain(copy.legacy_members())
+            .chain(candidate.producers.iter().copied())
+            .filter(|key| *key != self.me);
         let sources = BTreeMap::from_iter(
             sources.filter_map(|key| Some((roster.find(&key)?, post_of(&key)))),
         );
@@ -661,7 +693,7 @@ impl Epochs {
             self.epoch().into_iter().flat_map(|epoch| [&epoch.witnesses, &epoch.predecessors]);
         let onlookers =
             self.asks_onlookers().then_some(&self.onlookers).into_iter().flatten().copied();
-        sets.chain([&self.wishes.told().set])
+        sets.chain([&self.wishes.told().set, self.bearings.guides()])
             .flat_map(WitnessSet::keys)
             .filter(|key| *key != self.me)
             .chain(onlookers)
@@ -669,9 +701,16 @@ impl Epochs {
 
     /// Whether this node may be about to begin an epoch, or to revive one by its own weight.
     fn asks_onlookers(&self) -> bool {
-        let Some(epoch) = self.epoch() else { return self.line.is_none() };
-        self.is_returning && epoch.witnesses.is_third(|key| *key == self.me)
+        if self.epoch().is_none() {
+            return self.line.is_none();
+        }
+        self.is_returning_heavily()
             || self.phase() == Phase::Empty && self.line.is_some_and(|line| line.open)
+    }
+
+    fn is_returning_heavily(&self) -> bool {
+        let is_heavy = |epoch: &Epoch| epoch.witnesses.is_third(|key| *key == self.me);
+        self.is_returning && self.epoch().is_some_and(is_heavy)
     }
 
     /// Whether a member, which may be this node, has a fresh post that passes a test.

@@ -71,6 +71,8 @@ pub(super) struct Candidate<'a> {
     pub may_begin: bool,
     /// A member that may know of a later epoch has yet to answer.
     pub awaits_posts: bool,
+    /// See [`Candidate::producers_to_hear`].
+    pub producers: Vec<PublicKey>,
 }
 
 /// The ways to take office. Each says whose word is enough.
@@ -80,6 +82,9 @@ pub(super) enum Way {
     Handover,
     /// A third of the epoch's own witnesses have taken office, and have copied from the predecessors.
     Late,
+    /// The witness is a quorum alone and has lost its disk. All the others and all producers are in its epoch and have
+    /// answered, so each block that it has confirmed is named by its producer at least.
+    Everyone,
     /// The witness was in office before its start, and most of the others have answered.
     Return,
     /// The same with a bare quorum that includes the witness, after the others have had time. Two of three equals could
@@ -113,6 +118,16 @@ impl Sources<'_> {
         let has_inherited = match self.way {
             Way::Return => return witnesses.is_most(&names) && has_most_others(),
             Way::BareReturn => return witnesses.is_quorum(&names),
+            Way::Everyone => {
+                let is_sound = self.those(votes, |post| {
+                    (post.epoch, post.wish) == (own.epoch, own.wish)
+                        && !matches!(post.phase, Phase::Empty | Phase::Migrated)
+                });
+                let producers = &self.candidate.producers;
+                let others = witnesses.keys().filter(|key| *key != me);
+                return !producers.is_empty()
+                    && others.chain(producers.iter().copied()).all(|key| is_sound(&key));
+            }
             Way::Handover => {
                 predecessors.is_quorum(&names)
                     && self.has_no_loss(predecessors, votes, epoch.is_founding())
@@ -189,6 +204,22 @@ impl Sources<'_> {
 }
 
 impl Candidate<'_> {
+    /// The producers, if a witness with this post may take office on [everyone's](Way::Everyone) word. It may not if it
+    /// produces too, or if it could have handed over to other witnesses by itself.
+    pub fn producers_to_hear(
+        me: PublicKey,
+        post: &Post,
+        epoch: &Epoch,
+        roster: &Roster,
+    ) -> Vec<PublicKey> {
+        let producers = || roster.producers().iter().map(|&id| roster.member(id).key);
+        let may = post.phase == Phase::Empty
+            && epoch.witnesses.is_quorum(|key| *key == me)
+            && post.wish == epoch.witnesses.digest()
+            && producers().all(|key| key != me);
+        if may { producers().collect() } else { Vec::new() }
+    }
+
     /// Whether a returning witness may be in an epoch that has ended, and weighs too much for the others to lead it on:
     /// most of those that have answered, by heads, are in a later one. They have not just abandoned a handover, since
     /// they have taken office there, or have another roster.

@@ -108,7 +108,7 @@ impl<B: Backend> Mesh<B> {
                 }
             }
             Frame::EpochPage { epoch, page, bytes } => {
-                self.epochs.handle_page(now, key, (epoch, page), bytes)
+                self.epochs.handle_page(now, key, (epoch, page), bytes, self.table.roster())
             }
             Frame::Canvass(canvass) => self.handle_canvass(now, from, &canvass),
             Frame::Tallies(tallies) => self.handle_tallies(now, peer, tallies),

@@ -13,7 +13,15 @@ impl Roster {
     /// else the public members, without the producers of other terms. Of more than [`WitnessSet::SEATS`] they are a
     /// public lot. They change only where a [term](Self::terms) begins or ends.
     pub fn wish(&self, height: u64) -> WitnessSet {
-        let candidates = self.candidates(height);
+        self.seated(self.candidates(height))
+    }
+
+    /// The same for all public members, whatever their terms and the producers' lists.
+    pub fn stakeholders(&self) -> WitnessSet {
+        self.seated(self.public_members().filter(|member| member.stake > 0).collect())
+    }
+
+    fn seated(&self, candidates: Vec<&Member>) -> WitnessSet {
         if candidates.len() <= WitnessSet::SEATS {
             return candidates.iter().map(|member| (member.key, member.stake)).collect();
         }
