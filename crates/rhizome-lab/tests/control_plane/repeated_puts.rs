@@ -1,11 +1,12 @@
 //! Confirmed bytes that are put again, at a producer whose disk has no record of a 201.
-//!
-//! These fail: see `journal/bugs/wiped-producer-refuses-confirmed-bytes.md`.
+
+use std::collections::BTreeSet;
 
 use crate::custody::{confirm_all, name};
 use crate::epochs::{cut_off, put, refounded, running, staked};
 use crate::net::{Put, bytes};
 
+/// Open: see `journal/bugs/wiped-producer-refuses-confirmed-bytes.md`.
 #[test]
 #[should_panic = "a 409 for confirmed bytes"]
 fn they_get_no_409_after_a_lost_disk_and_a_refounding() {
@@ -20,7 +21,6 @@ fn they_get_no_409_after_a_lost_disk_and_a_refounding() {
 }
 
 #[test]
-#[should_panic = "a 409 for confirmed bytes"]
 fn they_get_no_409_if_the_producer_has_heard_of_the_loser_first() {
     let mut net = running(7, staked(7, 2..6));
     cut_off(&mut net, [1, 6]);
@@ -32,8 +32,17 @@ fn they_get_no_409_if_the_producer_has_heard_of_the_loser_first() {
     assert!(net.run_until(30_000, |net| net.get(0, 1) == "200"));
     cut_off(&mut net, []);
     assert!(net.run_until(30_000, |net| net.is_ready(0)));
+    net.nodes[0].confirmations.clear();
     let put = net.publish_again(0, name(&net, 0, 1), bytes(1, 1000, 0));
-    assert!(matches!(put, Put::Taken | Put::Later), "a 409 for confirmed bytes");
+    assert!(matches!(put, Put::Appealed), "a 409 for confirmed bytes");
+    // A call for the loser must not share the winner's answer.
+    net.begin_confirming(0, 1);
+    net.run(11_000);
+    let answers = net.nodes[0].confirmations.iter().map(|it| (it.name(), it.result().is_ok()));
+    assert_eq!(
+        BTreeSet::from_iter(answers),
+        [(name(&net, 0, 1), true), (name(&net, 1, 1), false)].into()
+    );
 }
 
 #[test]

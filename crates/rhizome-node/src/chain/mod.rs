@@ -127,6 +127,16 @@ impl Chain {
         }
     }
 
+    /// Whether another producer's block at a height may have lost to one that this node signed before its start. Only
+    /// the witnesses can then refuse other bytes.
+    pub fn may_have_won<B: Backend>(&self, mesh: &Mesh<B>, height: Height) -> bool {
+        let is_anothers = mesh.header(height).is_some_and(|header| {
+            let fields = header.fields();
+            fields.producer != mesh.config().identity.key() && fields.fits(mesh.roster())
+        });
+        is_anothers && !self.witnesses.is_off && self.recall.may_have_used(height, &self.witnesses)
+    }
+
     /// Starts to wait until enough other nodes have stored a block. One
     /// [confirmation](Self::poll_confirmation) answers all the calls that were made meanwhile.
     pub fn confirm<B: Backend>(
@@ -279,7 +289,7 @@ impl Chain {
         let may_have_used = |height| self.recall.may_have_used(height, &self.witnesses);
         let names = self.unconfirmed.review(now, mesh, &self.witnesses, may_have_used);
         let Some(mut names) = names else { return };
-        names.retain(|name| !self.receipts.is_waiting(name.height));
+        names.retain(|&name| !self.receipts.is_waiting(name));
         self.unattended.retain(|height| names.iter().any(|name| name.height == height));
         for name in names {
             let may_have_used = self.recall.may_have_used(name.height, &self.witnesses);
@@ -296,11 +306,14 @@ impl Chain {
         self.ended.extend(&attended);
         let unattended = std::iter::from_fn(|| self.unattended.poll_confirmation());
         for ended in unattended.chain(attended) {
+            self.confirmed.extend(ended.is_safe().then(|| ended.name()));
+            if mesh.header(ended.height).is_some_and(|listed| listed.hash() != ended.hash) {
+                continue;
+            }
             if ended.is_safe() {
                 if !self.witnesses.is_off {
                     mesh.handle_confirmed(ended.height);
                 }
-                self.confirmed.push_back(ended.name());
                 self.unconfirmed.handle_confirmed(now, mesh, ended.height);
             } else if ended.is_ruled_out {
                 let why = "its witnesses have a rival, or have closed the height";

@@ -24,7 +24,7 @@ use crate::sans_io::{Note, Part, Priority, Request, Requests, StreamCall, Stream
 use crate::store::Store;
 use crate::{BlockError, NotReady, PublishError};
 
-/// Becomes `Some` when the wait for copies is over. All who wait for one height share it.
+/// Becomes `Some` when the wait for copies is over. All who wait for one block share it.
 pub type Verdict = watch::Receiver<Option<Confirmation>>;
 
 pub struct NodeHost {
@@ -41,8 +41,8 @@ pub struct NodeHost {
     pub chain: Chain,
     objection: Objection,
     stall: Stall,
-    /// The callers who wait for copies, of as many heights as `chain` waits for.
-    confirming: BTreeMap<Height, watch::Sender<Option<Confirmation>>>,
+    /// The callers who wait for copies, of as many blocks as `chain` waits for.
+    confirming: BTreeMap<BlockName, watch::Sender<Option<Confirmation>>>,
 }
 
 impl NodeHost {
@@ -73,7 +73,7 @@ impl NodeHost {
     /// See [`Chain::confirm`].
     pub fn confirm(driver: &mut Driver, name: BlockName) -> Verdict {
         driver.host.chain.confirm(driver.now(), &mut driver.mesh, &*driver.host.shared, name);
-        driver.host.confirming.entry(name.height).or_default().subscribe()
+        driver.host.confirming.entry(name).or_default().subscribe()
     }
 
     /// See [`Streams::feed`].
@@ -202,7 +202,7 @@ impl NodeHost {
                     copies, needed, "too few other nodes have stored a block so far"
                 );
             }
-            if let Some(callers) = self.confirming.remove(&height) {
+            if let Some(callers) = self.confirming.remove(&ended.name()) {
                 callers.send_replace(Some(ended));
             }
         }

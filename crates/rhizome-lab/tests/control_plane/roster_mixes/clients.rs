@@ -136,6 +136,9 @@ impl Story {
                 self.clients[node].signing.insert(name.height.0, name.hash);
                 self.clients[node].put_at = self.net.now;
             }
+            Put::Appealed => {
+                _ = self.clients[node].confirming.entry(name.height.0).or_insert(name.hash)
+            }
             Put::Later => {}
             Put::Conflict | Put::TooOld => {
                 self.note(self.check_refusal(node, name, &format!("{put:?} at once"), false));
@@ -199,7 +202,10 @@ impl Story {
     fn follow_puts(&mut self, node: usize) {
         for ended in std::mem::take(&mut self.net.nodes[node].confirmations) {
             let height = ended.height.0;
-            let Some(hash) = self.clients[node].confirming.remove(&height) else { continue };
+            let hash = ended.hash;
+            if self.clients[node].confirming.remove(&height).is_none() {
+                continue;
+            }
             self.log(format_args!("{node} answers for {height}: {:?}", ended.result()));
             if ended.result().is_ok() {
                 self.tally.add(Seen::Confirmed, !self.confirmed.contains_key(&height));
