@@ -42,7 +42,7 @@ pub(crate) struct Sheet {
     pub closed: Spans,
     /// The names at the heights, and those above whose skips reach into them.
     pub names: BTreeMap<Height, Name>,
-    /// The further blocks that the member holds at heights which it has closed.
+    /// The further blocks that the member holds at heights where it cannot tell which was confirmed.
     pub further: Vec<BlockName>,
     /// Heights that the member has pruned with a proof, if the requests asked for those.
     pub proven: Spans,

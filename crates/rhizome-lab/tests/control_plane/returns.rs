@@ -161,3 +161,28 @@ fn one_of_three_with_an_old_disk_confirms_no_rival_while_the_holder_is_away() {
         assert_eq!(put(&mut net, 0, 2), Ok(()));
     }
 }
+
+#[test]
+fn a_handover_confirms_no_loser_that_a_restarted_witness_has_inherited() {
+    for (before, after) in [([1, 1, 1, 0], [1, 0, 1, 1]), ([40, 30, 20, 10], [10, 0, 45, 45])] {
+        let with_stakes = |stakes: [u64; 4]| {
+            let mut all = members(6, 2);
+            let stakes = [0, 0].into_iter().chain(stakes);
+            all.iter_mut().zip(stakes).for_each(|(member, stake)| member.stake = stake);
+            roster(all, Schedule::Any).with_positions(Positions::Trusted)
+        };
+        let mut net = running(6, with_stakes(before));
+        cut_off(&mut net, [1, 4, 5]);
+        confirm_all(&mut net, [1]);
+        assert!(put(&mut net, 1, 1).is_err());
+        net.stop(3);
+        cut_off(&mut net, []);
+        net.start(2);
+        net.run(20_000);
+        net.reload(&with_stakes(after));
+        net.run(20_000);
+        assert_eq!(net.mesh(4).post().number, 1);
+        assert!(!net.confirm(1, 1).is_safe(), "two 201s with {before:?}");
+        confirm_all(&mut net, [2]);
+    }
+}

@@ -294,6 +294,8 @@ impl Closing {
 fn objections(sheet: &Sheet, own: impl Fn(Height) -> Option<BlockHash>, table: &Table) -> Spans {
     let mut heights = Vec::from_iter(sheet.closed.highest_first());
     heights.push(Height::ZERO..=sheet.floor);
+    // A member that names several blocks may have vouched for any of them.
+    heights.extend(sheet.further.iter().map(|name| name.height..=name.height));
     for &Name { height, hash, previous, .. } in sheet.names.values() {
         let delivered =
             table.listed(height).filter(|entry| entry.is_delivered && entry.header.hash() == hash);

@@ -54,8 +54,11 @@ impl Estate {
             held.for_each(|name| holders.entry(name).or_default().push(key));
         }
         let me = &sources.candidate.me;
+        let heights = BTreeSet::from_iter(holders.keys().map(|name| name.height));
         for entry in table.newest_first().filter(|entry| entry.is_delivered) {
-            if let Some(holders) = holders.get_mut(&entry.header.name()) {
+            let name = entry.header.name();
+            if holders.contains_key(&name) || entry.is_vote() && heights.contains(&name.height) {
+                let holders = holders.entry(name).or_default();
                 holders.insert(holders.partition_point(|&key| key < me), me);
             }
         }
