@@ -186,3 +186,47 @@ fn a_handover_confirms_no_loser_that_a_restarted_witness_has_inherited() {
         confirm_all(&mut net, [2]);
     }
 }
+
+/// Whether `rhizome status` would find no fault with the node's office.
+fn is_healthy(net: &Net, node: usize) -> bool {
+    let status = net.nodes[node].mesh.as_ref().and_then(|mesh| mesh.epoch_status());
+    status.is_some_and(|status| {
+        status.is_in_office && status.blocks_to_copy == 0 && !status.is_changing
+    })
+}
+
+#[test]
+fn witnesses_with_short_windows_do_not_show_that_an_old_block_was_unconfirmed() {
+    for is_empty in [true, false] {
+        let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+        net.nodes[2..].iter_mut().for_each(|node| node.config.retain_blocks = 1000);
+        net.start_all();
+        let backup = net.nodes[3].disk.clone();
+        confirm_all(&mut net, 1..=500);
+        net.run(10_000);
+        net.nodes[3].disk = if is_empty { Default::default() } else { backup };
+        net.start(3);
+        assert!(net.run_until(60_000, |net| is_healthy(net, 3)));
+        let lacked = (1..=500).filter(|&height| !net.nodes[3].disk.has_file(name(&net, 0, height)));
+        assert_eq!(lacked.count(), 0, "from an empty disk: {is_empty}");
+    }
+}
+
+#[test]
+fn a_founder_with_a_backup_from_before_the_others_joined_copies_from_them() {
+    let with_stakes = |others| {
+        let mut all = members(4, 1);
+        all[..3].iter_mut().for_each(|member| member.stake = others);
+        roster(all, Schedule::Any)
+    };
+    let mut net = running(4, with_stakes(0));
+    let backup = net.nodes[3].disk.clone();
+    net.reload(&with_stakes(1));
+    net.run(10_000);
+    confirm_all(&mut net, 1..=100);
+    net.nodes[3].disk = backup;
+    net.start(3);
+    assert!(net.run_until(60_000, |net| is_healthy(net, 3)));
+    let lacked = (1..=100).filter(|&height| !net.nodes[3].disk.has_file(name(&net, 0, height)));
+    assert_eq!(lacked.count(), 0);
+}

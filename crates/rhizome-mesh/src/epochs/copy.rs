@@ -52,6 +52,8 @@ pub(super) struct Copy {
     enough_at: Option<Time>,
     /// When this node could first have taken office.
     possible_at: Option<Time>,
+    /// [`Candidate::may_have_served`] as of the `estates`.
+    may_have_served: bool,
     /// What is left to learn, once a returning witness is in office.
     pub rest: Option<Rest>,
 }
@@ -78,6 +80,7 @@ impl Copy {
             owed,
             enough_at: None,
             possible_at,
+            may_have_served: false,
             rest: None,
         }
     }
@@ -170,7 +173,11 @@ impl Copy {
         // Posts have a say in what an empty disk may rest on, and they change while the sheets do not.
         let may_be_stale =
             candidate.may_begin && candidate.post.phase == Phase::Empty && self.owed.count == 0;
-        if may_be_stale || !self.estates.iter().map(|(way, _)| way).eq(&ways) {
+        let had_served = std::mem::replace(&mut self.may_have_served, candidate.may_have_served);
+        if may_be_stale
+            || had_served != self.may_have_served
+            || !self.estates.iter().map(|(way, _)| way).eq(&ways)
+        {
             let asked = |height| {
                 self.rest.as_ref().is_none_or(|rest| rest.is_bare || rest.heights.contains(&height))
             };
@@ -184,7 +191,9 @@ impl Copy {
         };
         let owed = Vec::from_iter(self.estates.iter().map(owed));
         let is_done = |owed: &Owed| {
-            owed.count == 0 || owed.count == owed.beyond && (is_returning || waited >= DOUBT_FOR)
+            owed.count == 0
+                || owed.count == owed.beyond && is_returning
+                || owed.count == owed.beyond + owed.irrefutable && waited >= DOUBT_FOR
         };
         let done =
             Vec::from_iter(owed.iter().filter(|(_, owed)| is_done(owed)).map(|&(way, _)| way));

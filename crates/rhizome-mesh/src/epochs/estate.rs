@@ -1,6 +1,6 @@
 //! The blocks that a witness must store before it takes office: all in its window that may have been confirmed.
 //!
-//! A block may have been confirmed unless the sources that do not hold it are [enough](Sources::is_enough). So one that
+//! A block may have been confirmed unless the sources that keep its height without it are [enough](Sources::is_enough). So one that
 //! only a liar names holds a witness back only until the others have answered. A witness that merely returns has seen
 //! every handover, so it [puts off](Sources::may_put_off) a block that few have until further witnesses have answered.
 
@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rhizome_multicast::config::EARLY_BLOCKS;
-use rhizome_overlay::PublicKey;
+use rhizome_overlay::{PublicKey, Votes};
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 
 use super::sources::Sources;
@@ -19,8 +19,48 @@ struct Claim {
     /// The weight of the sources that take the block for the likeliest. Of equals, the one that a returning witness
     /// has not delivered goes first, so that the witness gives no receipt there.
     rank: (u128, bool),
-    /// They are not all liars.
-    is_attested: bool,
+    backing: Backing,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Backing {
+    /// The block's holders are not all liars.
+    Attested,
+    Unattested,
+    /// The same, and the sources that could have refuted them have pruned the height.
+    Irrefutable,
+}
+
+/// What the sources show of one block.
+#[derive(Clone, Copy)]
+struct Verdict {
+    may_be_confirmed: bool,
+    is_stray: bool,
+    may_put_off: bool,
+    weight: u128,
+    backing: Backing,
+}
+
+impl Verdict {
+    fn of(sources: &Sources<'_>, height: Height, holds: Votes<'_>) -> Verdict {
+        let lacks = |key: &PublicKey| {
+            !holds(key) && sources.sheets.get(key).is_none_or(|sheet| sheet.floor < height)
+        };
+        let backing = if sources.judges().is_third(holds) {
+            Backing::Attested
+        } else if sources.is_enough(&|key| !holds(key)) {
+            Backing::Irrefutable
+        } else {
+            Backing::Unattested
+        };
+        Verdict {
+            may_be_confirmed: !sources.is_enough(&lacks),
+            is_stray: sources.is_stray(&lacks),
+            may_put_off: sources.may_put_off(holds),
+            weight: sources.judges().weight(holds),
+            backing,
+        }
+    }
 }
 
 pub(super) struct Estate {
@@ -39,6 +79,8 @@ pub(crate) struct Owed {
     pub count: usize,
     /// How many of those lie beyond the horizon, on the word of members who may all be liars. They are not fetched.
     pub beyond: usize,
+    /// How many others rest on such a word, which no further source can refute.
+    pub irrefutable: usize,
     /// The next block to store at each of them, lowest first, if it may be fetched yet.
     pub names: Vec<BlockName>,
     /// The lowest height of the window.
@@ -68,22 +110,16 @@ impl Estate {
         for (&name @ BlockName { height, hash }, holders) in &holders {
             let (judges, holds) =
                 (sources.judges(), |key: &PublicKey| holders.binary_search(&key).is_ok());
-            let (may_be_confirmed, is_stray, may_put_off, weight, is_attested) =
-                *verdicts.entry(holders).or_insert_with(|| {
-                    (
-                        !sources.is_enough(&|key| !holds(key)),
-                        sources.is_stray(&holds),
-                        sources.may_put_off(&holds),
-                        judges.weight(holds),
-                        judges.is_third(holds),
-                    )
-                });
+            let blind = sources.sheets.values().filter(|sheet| height <= sheet.floor).count();
+            let Verdict { may_be_confirmed, is_stray, may_put_off, weight, backing } = *(verdicts
+                .entry((holders, blind)))
+            .or_insert_with(|| Verdict::of(sources, height, &holds));
             if may_be_confirmed && !is_stray && !may_put_off {
                 let doubters =
                     sources.sheets.iter().filter(|(_, sheet)| sheet.further.contains(&name));
                 let doubt: u128 = doubters.map(|(key, _)| u128::from(judges.weight_of(key))).sum();
                 let rank = (weight - doubt, sources.is_return() && !holds(me));
-                claims.entry(height).or_default().push(Claim { hash, rank, is_attested });
+                claims.entry(height).or_default().push(Claim { hash, rank, backing });
             } else if may_be_confirmed && height > table.floor() {
                 has_strays = true;
                 put_off.extend((!is_stray && !table.is_stored(name)).then_some(height));
@@ -112,9 +148,12 @@ impl Estate {
             if let Some(claim) = claims.iter().find(|claim| !is_done(name(claim))) {
                 owed.count += 1;
                 // Liars must not fill the disk with blocks that the window would never pass.
-                let is_beyond = !claim.is_attested && height > table.position().limit();
+                let is_attested = claim.backing == Backing::Attested;
+                let is_beyond = !is_attested && height > table.position().limit();
                 owed.beyond += usize::from(is_beyond);
-                let may_fetch = claim.is_attested || has_listened && !is_beyond;
+                owed.irrefutable +=
+                    usize::from(!is_beyond && claim.backing == Backing::Irrefutable);
+                let may_fetch = is_attested || has_listened && !is_beyond;
                 owed.names.extend(may_fetch.then(|| name(claim)));
             }
         }

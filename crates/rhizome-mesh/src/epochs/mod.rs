@@ -52,7 +52,7 @@ use self::fetch::Fetch;
 use self::record::Record;
 pub use self::record::saved_epoch;
 use self::roll::Roll;
-use self::sources::{Candidate, Legacy};
+use self::sources::{Candidate, Legacy, has_begun};
 use self::wishes::Wishes;
 use crate::limits::Limits;
 use crate::polls::{Holdings, Office};
@@ -100,6 +100,8 @@ pub(crate) struct Epochs {
     line: Option<Genesis>,
     /// The record says that this node is in office, and the node has not copied since its start.
     is_returning: bool,
+    /// Since its start this node has neither been in office nor seen an epoch begin, so its record may be an old one.
+    may_be_restored: bool,
     /// Some public members beyond the wish, who may know of an epoch although the wished witnesses do not.
     onlookers: Vec<PublicKey>,
     /// Since when enough members have agreed to a founding that no `genesis` names.
@@ -124,6 +126,7 @@ impl Epochs {
             origin: recovered.origin,
             handed_over_at: None,
             is_returning: record.as_ref().is_some_and(|record| record.phase == Phase::InOffice),
+            may_be_restored: record.is_some(),
             record,
             unsaved: None,
             is_active: false,
@@ -402,6 +405,7 @@ impl Epochs {
         if !self.is_active {
             return Vec::new();
         }
+        self.may_be_restored &= !self.post().is_in_office();
         self.review_establishment(now);
         self.review_abandonment(now);
         self.review_wish(now);
@@ -631,6 +635,7 @@ impl Epochs {
         let posts = self.concerned().filter_map(|key| Some((key, self.roll.last(&key)?))).collect();
         let awaits_posts = self.concerned().any(|key| self.roll.last(&key).is_none());
         let producers = Candidate::producers_to_hear(self.me, &post, epoch, roster);
+        let may_have_served = self.may_be_restored && self.is_under_way(epoch);
         let may_begin = self.line.is_none_or(|line| line.open);
         let candidate = Candidate {
             me: self.me,
@@ -641,6 +646,7 @@ impl Epochs {
             posts,
             may_begin,
             awaits_posts,
+            may_have_served,
             producers,
         };
         let copy = self.copy.get_or_insert_with(|| {
@@ -721,6 +727,11 @@ impl Epochs {
         }
     }
 
+    fn is_under_way(&self, epoch: &Epoch) -> bool {
+        let mut posts = self.concerned().filter_map(|key| self.roll.last(&key));
+        posts.any(|post| epoch.is_named_by(&post) && has_begun(&post))
+    }
+
     fn objects(&self) -> bool {
         self.is_objecting && self.epoch().is_some()
     }
@@ -740,6 +751,7 @@ impl Epochs {
     }
 
     fn move_to(&mut self, now: Time, epoch: Epoch) {
+        self.may_be_restored &= self.is_under_way(&epoch);
         let phase = if self.phase() == Phase::InOffice { Phase::Between } else { self.phase() };
         let is_from_copies = (self.record.as_ref())
             .map_or(self.origin == Origin::Copies, |record| record.is_from_copies);

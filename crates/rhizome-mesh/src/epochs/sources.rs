@@ -71,6 +71,8 @@ pub(super) struct Candidate<'a> {
     pub may_begin: bool,
     /// A member that may know of a later epoch has yet to answer.
     pub awaits_posts: bool,
+    /// The epoch had begun when this process first heard of it, so an old disk may have forgotten an office there.
+    pub may_have_served: bool,
     /// See [`Candidate::producers_to_hear`].
     pub producers: Vec<PublicKey>,
 }
@@ -142,15 +144,16 @@ impl Sources<'_> {
         };
         // A witness with an empty disk may have given receipts in this very epoch.
         has_inherited
+            && (!self.candidate.may_have_served || has_most_others())
             && (own.phase != Phase::Empty
                 || self.has_no_loss(witnesses, votes, true) && has_most_others())
     }
 
-    /// Whether a returning witness may leave out a block that these members hold: it had no quorum even with the
+    /// Whether a returning witness may leave out a block that these members lack: it had no quorum even with the
     /// witness's own receipt.
-    pub fn is_stray(&self, holds: Votes<'_>) -> bool {
-        let (epoch, lacks) = (self.candidate.epoch, |key: &PublicKey| !holds(key));
-        let denies = self.those(&lacks, |post| epoch.is_served_by(post));
+    pub fn is_stray(&self, lacks: Votes<'_>) -> bool {
+        let epoch = self.candidate.epoch;
+        let denies = self.those(lacks, |post| epoch.is_served_by(post));
         self.is_return() && epoch.witnesses.meets_every_quorum(denies)
     }
 
@@ -177,7 +180,6 @@ impl Sources<'_> {
         if set.meets_every_quorum(self.those(votes, is_sound)) {
             return true;
         }
-        let has_begun = |post: &Post| matches!(post.phase, Phase::Established | Phase::Returning);
         let is_early = self.those(votes, |post| {
             post.epoch == epoch.digest() && !has_begun(post) && !is_behind(post)
         });
@@ -240,4 +242,9 @@ impl Candidate<'_> {
     pub fn is_heavy(&self) -> bool {
         self.epoch.witnesses.is_third(|key| *key == self.me)
     }
+}
+
+/// Whether a member has seen its epoch serve, or may have.
+pub(super) fn has_begun(post: &Post) -> bool {
+    matches!(post.phase, Phase::Established | Phase::Returning)
 }
