@@ -42,6 +42,9 @@ pub(super) struct Copy {
     legacy: Option<Legacy>,
     began: Time,
     floors_at: Time,
+    /// The members that were last asked, and those whose sheets have ever been complete.
+    asked: Vec<PeerId>,
+    heard: BTreeSet<PeerId>,
     /// When each sheet was first seen complete.
     completed_at: BTreeMap<PeerId, Time>,
     /// What the complete sheets add up to, for each way by which they are enough.
@@ -75,6 +78,8 @@ impl Copy {
             legacy,
             began: now,
             floors_at: now,
+            asked: Vec::new(),
+            heard: BTreeSet::new(),
             completed_at,
             estates,
             owed,
@@ -108,6 +113,7 @@ impl Copy {
             self.completed_at.remove(&member);
             self.estates.clear();
         }
+        self.asked = members.keys().copied().collect();
         let mut requests = self.survey.poll_round(now, members.keys().copied());
         if self.owed.count > 0 && now - self.floors_at >= FLOORS_EVERY {
             self.floors_at = now;
@@ -186,8 +192,10 @@ impl Copy {
         }
         self.estates.first()?;
         let waited = now - *self.enough_at.get_or_insert(now);
+        self.heard.extend(self.survey.sheets().map(|(member, _)| member));
+        let awaits_sheets = self.asked.iter().any(|member| !self.heard.contains(member));
         let owed = |(way, estate): &(Way, Estate)| {
-            (*way, estate.owed(table, has_heard_all || waited >= LISTEN_FOR))
+            (*way, estate.owed(table, has_heard_all || waited >= LISTEN_FOR, awaits_sheets))
         };
         let owed = Vec::from_iter(self.estates.iter().map(owed));
         let is_done = |owed: &Owed| {

@@ -16,9 +16,8 @@ use crate::table::Table;
 
 struct Claim {
     hash: BlockHash,
-    /// The weight of the sources that take the block for the likeliest. Of equals, the one that a returning witness
-    /// has not delivered goes first, so that the witness gives no receipt there.
-    rank: (u128, bool),
+    /// The weight of the sources that hold the block.
+    weight: u128,
     backing: Backing,
 }
 
@@ -70,6 +69,8 @@ pub(super) struct Estate {
     has_strays: bool,
     /// The heights at which such a block is only put off, and is not stored.
     pub put_off: BTreeSet<Height>,
+    /// Sources have pruned heights for which the window has room. One with a longer window may have blocks there.
+    is_short: bool,
 }
 
 /// What a witness lacks of an [`Estate`].
@@ -108,25 +109,22 @@ impl Estate {
         let (mut verdicts, mut claims) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
         let (mut has_strays, mut put_off) = (false, BTreeSet::new());
         for (&name @ BlockName { height, hash }, holders) in &holders {
-            let (judges, holds) =
-                (sources.judges(), |key: &PublicKey| holders.binary_search(&key).is_ok());
+            let holds = |key: &PublicKey| holders.binary_search(&key).is_ok();
             let blind = sources.sheets.values().filter(|sheet| height <= sheet.floor).count();
             let Verdict { may_be_confirmed, is_stray, may_put_off, weight, backing } = *(verdicts
                 .entry((holders, blind)))
             .or_insert_with(|| Verdict::of(sources, height, &holds));
             if may_be_confirmed && !is_stray && !may_put_off {
-                let doubters =
-                    sources.sheets.iter().filter(|(_, sheet)| sheet.further.contains(&name));
-                let doubt: u128 = doubters.map(|(key, _)| u128::from(judges.weight_of(key))).sum();
-                let rank = (weight - doubt, sources.is_return() && !holds(me));
-                claims.entry(height).or_default().push(Claim { hash, rank, backing });
+                claims.entry(height).or_default().push(Claim { hash, weight, backing });
             } else if may_be_confirmed && height > table.floor() {
                 has_strays = true;
                 put_off.extend((!is_stray && !table.is_stored(name)).then_some(height));
             }
         }
-        claims.values_mut().for_each(|claims| claims.sort_by_key(|claim| Reverse(claim.rank)));
-        Estate { claims, has_strays, put_off }
+        claims.values_mut().for_each(|claims| claims.sort_by_key(|claim| Reverse(claim.weight)));
+        let is_short = claims.len() < table.retain()
+            && sources.sheets.values().any(|sheet| sheet.floor > table.floor());
+        Estate { claims, has_strays, put_off, is_short }
     }
 
     /// The blocks at a height, the likeliest first.
@@ -135,9 +133,11 @@ impl Estate {
     }
 
     /// Until the witness `has_listened`, a further source may show that an unattested block is not owed.
-    pub fn owed(&self, table: &Table, has_listened: bool) -> Owed {
-        let mut owed =
-            Owed { count: usize::from(self.has_strays && !has_listened), ..Owed::default() };
+    /// While it `awaits_sheets` of sources that are in reach, those may show older blocks.
+    pub fn owed(&self, table: &Table, has_listened: bool, awaits_sheets: bool) -> Owed {
+        let irrefutable = usize::from(self.is_short && awaits_sheets);
+        let count = usize::from(self.has_strays && !has_listened) + irrefutable;
+        let mut owed = Owed { count, irrefutable, ..Owed::default() };
         for (height, claims) in self.window(table) {
             owed.from = height;
             let name = |claim: &Claim| BlockName { height, hash: claim.hash };

@@ -52,11 +52,14 @@ impl Table {
         !block.is_lost && block.header.fields().fits(&self.roster)
     }
 
-    /// Whether a rival of the block that is delivered at a height is likelier to have been confirmed.
+    /// Whether this node has inherited a rival of the block that it has delivered at a height. With an old disk it cannot
+    /// tell which of them it has vouched for.
     pub fn is_contested(&self, height: Height) -> bool {
-        let delivered = self.listed(height).filter(|entry| entry.is_delivered);
-        delivered.zip(self.inherited.first(height)).is_some_and(|(entry, block)| {
-            block.header.hash() != entry.header.hash() && block.header.fields().fits(&self.roster)
+        self.listed(height).filter(|entry| entry.is_delivered).is_some_and(|entry| {
+            self.inherited.at(height).iter().any(|block| {
+                block.header.hash() != entry.header.hash()
+                    && block.header.fields().fits(&self.roster)
+            })
         })
     }
 
