@@ -43,7 +43,7 @@ pub enum NotReady {
     },
     /// The node knows of no witnesses. A new network has them once over two thirds of their stake run, with one roster.
     #[error(
-        "it knows of no epoch yet; over two thirds of the stake must run as nodes, with one roster"
+        "it knows of no epoch yet; over two thirds of the stake must run as nodes, with one roster, and under a third of the members may be in another epoch; `rhizome roster refound` overrules those"
     )]
     NoEpoch,
     /// Only of one height: most members have pruned it, so nobody can say whether it had a block.

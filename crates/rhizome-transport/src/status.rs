@@ -104,6 +104,12 @@ pub struct Status {
     /// Seconds for which there have been such blocks, and none has been confirmed.
     #[serde(default)]
     pub unconfirmed_s: u64,
+    /// With no `epoch`: the node's pins say that other witnesses are in office than its roster asks for.
+    #[serde(default)]
+    pub awaits_handover: bool,
+    /// With no `epoch`: how many blocks of its window, below the newest 64, the node has yet to fetch.
+    #[serde(default)]
+    pub older_blocks_lacked: usize,
 }
 
 /// Where the roster says that a witness is.
@@ -209,6 +215,8 @@ impl Status {
             epoch,
             unconfirmed_blocks: unconfirmed,
             unconfirmed_s: unconfirmed_since.map_or(0, seconds_since),
+            awaits_handover: driver.mesh.awaits_handover(),
+            older_blocks_lacked: driver.mesh.older_blocks_lacked(),
         }
     }
 }

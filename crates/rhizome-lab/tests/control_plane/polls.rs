@@ -348,6 +348,7 @@ fn one_members_false_floor_stops_no_denial() {
         is_settled: true,
         is_cut: false,
         is_firm: true,
+        is_granted: false,
         age,
         floor,
         needs: 0,
@@ -980,8 +981,8 @@ fn nor_is_it_ready_once_that_term_has_begun() {
     assert!(!net.is_ready(3), "it lacks a confirmed block");
 }
 
-#[test]
-fn the_only_public_member_is_ready_again_after_most_of_its_pins_have_restarted() {
+/// Node 1 is the only public member of four.
+fn with_one_public(retain_blocks: usize) -> Net {
     let mut all = members(4, 1);
     let hidden = [0, 2, 3];
     hidden.into_iter().for_each(|node| all[node].address = MemberAddress::default());
@@ -990,7 +991,14 @@ fn the_only_public_member_is_ready_again_after_most_of_its_pins_have_restarted()
         net.nodes[1].config.pins.push(Pin::of(&identity(node), MemberAddress::default()));
         net.nodes[node].config.pins.push(pin(1));
     }
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = retain_blocks);
     net.start_all();
+    net
+}
+
+#[test]
+fn the_only_public_member_is_ready_again_after_most_of_its_pins_have_restarted() {
+    let mut net = with_one_public(128);
     confirm(&mut net, 1);
     let are_ready = |net: &Net| (0..4).all(|node| net.is_ready(node));
     assert!(net.run_until(5000, are_ready));
@@ -998,6 +1006,19 @@ fn the_only_public_member_is_ready_again_after_most_of_its_pins_have_restarted()
     net.run(8000);
     (2..4).for_each(|node| net.start(node));
     net.run(60_000);
-    assert_eq!(net.neighbours(1), hidden);
+    assert_eq!(net.neighbours(1), [0, 2, 3]);
     assert!(are_ready(&net), "they wait for each other");
+}
+
+#[test]
+fn a_member_without_an_epoch_counts_the_older_blocks_that_it_has_yet_to_copy() {
+    let mut net = with_one_public(1000);
+    crate::custody::confirm_all(&mut net, 1..=400);
+    for node in [1, 2] {
+        net.wipe(node);
+        net.start(node);
+        let lacked = |net: &Net| net.nodes[node].mesh.as_ref().unwrap().older_blocks_lacked();
+        assert!(net.run_until(60_000, |net| net.is_ready(node) && lacked(net) == 0));
+        assert_eq!(net.undelivered(node, 1..=400), 0, "at node {node}");
+    }
 }

@@ -187,6 +187,17 @@ impl Epochs {
         Post { phase, number, epoch, parent, wish }
     }
 
+    /// Whether the witnesses that this node's post wishes for have been seen in office.
+    pub fn is_granted(&self) -> bool {
+        self.is_established()
+            && self.epoch().is_some_and(|epoch| epoch.witnesses == self.wishes.told().set)
+    }
+
+    /// The digest of the witnesses that the roster in force wishes for.
+    pub fn filed_wish(&self) -> Digest {
+        self.wishes.filed().digest
+    }
+
     pub fn limits(&self) -> &Limits {
         self.record.as_ref().map_or(const { &Limits::NONE }, |record| &record.limits)
     }
@@ -465,10 +476,8 @@ impl Epochs {
         {
             return;
         }
+        let is_granted = self.epoch().is_none() || self.is_granted();
         let mut wishes = std::mem::take(&mut self.wishes);
-        let is_granted =
-            |epoch: &Epoch| self.is_established() && epoch.witnesses == wishes.told().set;
-        let is_granted = self.epoch().is_none_or(is_granted);
         if let Some(epoch) = self.epoch()
             && !self.roll.all_fresh(now).any(|post| post.parent == epoch.digest())
         {

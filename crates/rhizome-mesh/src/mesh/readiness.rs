@@ -202,8 +202,12 @@ impl<B: Backend> Mesh<B> {
         if poll.hops > 0 && config.roster.standing(from.0) == Standing::Public {
             return;
         }
-        let answer =
-            polls.handle_poll(now, (from.0, poll), (epochs.post(), epochs.closed()), table);
+        let answer = polls.handle_poll(
+            now,
+            (from.0, poll),
+            (epochs.post(), epochs.is_granted(), epochs.closed()),
+            table,
+        );
         self.multicast.answer(now, from, &Frame::PollAnswer(answer));
         if poll.hops > 0 {
             self.send_polls(now);

@@ -40,6 +40,18 @@ impl<B: Backend> Mesh<B> {
         self.epochs.status()
     }
 
+    /// At a node with no [epoch's status](Self::epoch_status): whether its pins say that other witnesses are in office
+    /// than its roster wishes for.
+    pub fn awaits_handover(&self) -> bool {
+        self.epoch_status().is_none() && self.polls.awaits_handover_to(self.epochs.filed_wish())
+    }
+
+    /// At such a node: how many older blocks of its window it has yet to fetch. A witness counts those in its status.
+    pub fn older_blocks_lacked(&self) -> usize {
+        let own = Holdings { table: &self.table, gate: &self.gate };
+        if self.epoch().is_some() { 0 } else { self.polls.older_blocks_lacked(&own) }
+    }
+
     /// Asks the witnesses for their epochs, since others may be in office.
     pub fn call_roll(&mut self, now: Time) {
         self.epochs.call_roll(now);

@@ -3,7 +3,7 @@
 use rhizome_link::Time;
 use rhizome_wire::names::Height;
 use rhizome_wire::spans::{self, Span, Spans};
-use rhizome_wire::wire::{MAX_SPAN_BYTES, PollAnswer, fitting_spans};
+use rhizome_wire::wire::{Digest, MAX_SPAN_BYTES, Phase, PollAnswer, fitting_spans};
 
 use super::holdings::Listing;
 
@@ -17,6 +17,8 @@ pub(super) struct Answer {
     /// See [`PollAnswer::is_firm`].
     pub is_firm: bool,
     pub is_cut: bool,
+    /// If the member follows epochs: its wish, and whether that is in office.
+    pub wish: Option<(Digest, bool)>,
     pub floor: Height,
     pub held: Vec<Span>,
     pub used: Vec<Span>,
@@ -43,6 +45,8 @@ impl Answer {
             is_settled,
             is_firm,
             is_cut,
+            wish: (answer.post.phase != Phase::Diskless)
+                .then_some((answer.post.wish, answer.is_granted)),
             floor,
             held: held.clone(),
             used,
@@ -71,6 +75,7 @@ impl Answer {
             is_settled: false,
             is_firm: true,
             is_cut: false,
+            wish: None,
             floor,
             held,
             used,

@@ -12,6 +12,7 @@
 //! - Votes of two epochs are never counted together.
 
 mod answer;
+mod health;
 mod holdings;
 mod lot;
 mod panel;
@@ -440,7 +441,7 @@ impl Polls {
         &mut self,
         now: Time,
         (from, Poll { stamp, hops, max_age, is_for_denial, room }): (PeerId, Poll),
-        (post, closed): (Post, &Spans),
+        (post, is_granted, closed): (Post, bool, &Spans),
         table: &Table,
     ) -> PollAnswer {
         // The asker's own word would bring it nothing.
@@ -461,7 +462,19 @@ impl Polls {
         let needs = answer.fit(room, oldest) as u16;
         let (Answer { is_firm, is_cut, floor, held, used, .. }, is_settled) =
             (answer, self.asker.is_settled);
-        PollAnswer { stamp, post, is_settled, is_firm, is_cut, age, floor, needs, held, used }
+        PollAnswer {
+            stamp,
+            post,
+            is_settled,
+            is_firm,
+            is_granted,
+            is_cut,
+            age,
+            floor,
+            needs,
+            held,
+            used,
+        }
     }
 
     /// Makes an answer speak for those whom this node goes by, and returns its age. Without a quorum's recent word the

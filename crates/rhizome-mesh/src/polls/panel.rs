@@ -151,6 +151,10 @@ impl Panel {
         self.kind == Kind::Filed && roster.public_len() < 2
     }
 
+    pub fn others(&self) -> WitnessSet {
+        self.set.filter(|key| *key != self.me)
+    }
+
     pub fn key_of(&self, member: PeerId) -> Option<PublicKey> {
         self.members.iter().find(|&&(id, _)| id == member).map(|&(_, key)| key)
     }
@@ -212,7 +216,7 @@ impl Panel {
 
     /// Whether they are half of the others as well, whatever this node weighs.
     pub fn can_lead(&self, votes: Votes<'_>) -> bool {
-        let others = self.set.filter(|key| *key != self.me);
+        let others = self.others();
         !others.is_empty()
             && match self.kind {
                 Kind::Epoch(_) | Kind::Filed => {
@@ -230,7 +234,7 @@ impl Panel {
             Kind::Epoch(_) | Kind::Filed => {
                 let is_lost = !self.has_vote && !is_settled;
                 self.set.is_over_a_third(|key| *key != self.me && votes(key))
-                    || is_lost && self.set.filter(|key| *key != self.me).is_quorum(votes)
+                    || is_lost && self.others().is_quorum(votes)
             }
             Kind::Pins { are_peers: false } => {
                 WitnessSet::of_equals(self.members.iter().map(|&(_, key)| key)).is_most(votes)
@@ -241,7 +245,7 @@ impl Panel {
 
     /// How many other members have voted, and how many would be `enough`.
     pub fn progress(&self, votes: Votes<'_>, enough: impl Fn(Votes<'_>) -> bool) -> (usize, usize) {
-        let (agreed, needed) = self.set.filter(|key| *key != self.me).progress(votes, enough);
+        let (agreed, needed) = self.others().progress(votes, enough);
         (agreed, needed.max(1))
     }
 }

@@ -4,6 +4,7 @@
 //! *defends* them: it lists them as held until the others' answers show that nobody needs them. Nodes that all start
 //! with the same wrong roster therefore never take each other's word for consent.
 
+use rhizome_overlay::WitnessSet;
 use rhizome_wire::names::Height;
 use rhizome_wire::spans::{self, Spans};
 
@@ -60,10 +61,17 @@ impl Polls {
         answer.held = held.highest_first().collect();
     }
 
+    pub(super) fn held_by_a_third_of_the_others(&self) -> Spans {
+        self.listed_by_a_third_of(&self.witnesses.panel.others(), held)
+    }
+
     fn listed_by_a_third(&self, list: impl Fn(&Answer) -> Spans) -> Spans {
+        self.listed_by_a_third_of(&self.witnesses.panel.set, list)
+    }
+
+    fn listed_by_a_third_of(&self, set: &WitnessSet, list: impl Fn(&Answer) -> Spans) -> Spans {
         let lists =
             Vec::from_iter(self.witnesses.answers().map(|(key, answer)| (key, list(answer))));
-        let set = &self.witnesses.panel.set;
         spans::exactly_listed_by(&lists, |lists| set.is_third(lists)).into_iter().collect()
     }
 }

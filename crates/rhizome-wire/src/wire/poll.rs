@@ -42,6 +42,8 @@ pub struct PollAnswer {
     pub is_cut: bool,
     /// The answer can carry a denial. One to a poll with hops can only if it rests on a quorum of the present epoch.
     pub is_firm: bool,
+    /// The witnesses that the sender's post wishes for are in office.
+    pub is_granted: bool,
     /// If the poll had hops: how long ago the sender was last up to date.
     pub age: Duration,
     /// The sender cannot tell whether the heights up to this one had blocks.
@@ -75,18 +77,33 @@ impl Poll {
 impl PollAnswer {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<PollAnswer, Malformed> {
         let (stamp, flags) = (rest.try_get_u64()?, rest.try_get_u8()?);
-        let [is_settled, is_cut, is_firm] = [1, 2, 4].map(|bit| flags & bit != 0);
+        let [is_settled, is_cut, is_firm, is_granted] = [1, 2, 4, 8].map(|bit| flags & bit != 0);
         let age = Duration::from_nanos(take_varint(rest)?);
         let (floor, needs) = (Height(rest.try_get_u64()?), rest.try_get_u16()?);
         let post = Post::parse(rest)?;
         let (held, used) = (spans::parse(rest)?, spans::parse(rest)?);
-        Ok(PollAnswer { stamp, is_settled, is_cut, is_firm, age, floor, needs, post, held, used })
+        Ok(PollAnswer {
+            stamp,
+            is_settled,
+            is_cut,
+            is_firm,
+            is_granted,
+            age,
+            floor,
+            needs,
+            post,
+            held,
+            used,
+        })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_u64(self.stamp);
         out.put_u8(
-            u8::from(self.is_settled) | u8::from(self.is_cut) << 1 | u8::from(self.is_firm) << 2,
+            u8::from(self.is_settled)
+                | u8::from(self.is_cut) << 1
+                | u8::from(self.is_firm) << 2
+                | u8::from(self.is_granted) << 3,
         );
         put_varint(out, self.age.as_nanos() as u64);
         out.put_u64(self.floor.0);

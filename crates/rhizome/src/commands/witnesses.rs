@@ -8,6 +8,7 @@ use super::status::named;
 
 /// As long as a `PUT` waits for its receipts.
 const STALLED_AFTER_S: u64 = 10;
+const CHANGING: &str = "its roster asks for other witnesses or stakes; over two thirds of the old stake and of the new must run with that roster";
 
 /// What stops blocks from being confirmed, or may soon.
 pub fn problems(status: &Status) -> Vec<String> {
@@ -16,6 +17,13 @@ pub fn problems(status: &Status) -> Vec<String> {
         problems
             .push(format!("none of its blocks has been confirmed for {} s", status.unconfirmed_s));
     }
+    if status.older_blocks_lacked > 0 {
+        problems.push(format!(
+            "it has yet to copy {} older blocks of its window",
+            status.older_blocks_lacked
+        ));
+    }
+    problems.extend(status.awaits_handover.then(|| CHANGING.into()));
     let Some(epoch) = &status.epoch else { return problems };
     if epoch.weight_up < epoch.weight_needed {
         problems.push("the witnesses that are up are no quorum, so no block gets a 201".into());
@@ -40,9 +48,7 @@ pub fn problems(status: &Status) -> Vec<String> {
     if epoch.is_changing {
         let waits_for = epoch.change_waits_for.iter().filter(|key| **key != status.key);
         let lines = waits_for.map(|key| format!("the change waits for {}", name(status, key)));
-        problems.push(
-            "its roster asks for other witnesses or stakes; over two thirds of the old stake and of the new must run with that roster".into(),
-        );
+        problems.push(CHANGING.into());
         problems.extend(lines);
     }
     problems

@@ -369,9 +369,7 @@ fn a_member_leaves_follows_and_returns_without_a_restart() {
     leaver.assert_delivered_once([1, 2, 3]);
 }
 
-/// Open: see `journal/bugs/op8-hidden-member-is-healthy-too-soon.md`.
 #[test]
-#[should_panic = "the hidden member is healthy too soon"]
 fn a_hidden_member_is_not_healthy_while_a_change_waits_for_its_leavers() {
     let (mut network, mut members) =
         laid_out(5, |layout| place(layout, 4, Standing::Hidden, &[0, 1]));
