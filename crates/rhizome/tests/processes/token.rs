@@ -211,6 +211,7 @@ fn a_leftover_token_keeps_no_client_from_a_node_that_the_variable_has_opened() {
     let config = node.files.config.clone();
     let variables = [("RHIZOME_API_OPEN", "Yes"), ("RHIZOME_CONFIG", config.to_str().unwrap())];
     node.start_as(node.command().envs(variables));
+    node.await_ready();
     let status = text(rhizome(["status", "--json"]).envs(variables));
     assert!(status.contains(&node.files.key.to_string()));
     if !lacks_python() {
