@@ -40,13 +40,18 @@ fn two_hostile_receipts_do_not_confirm_a_block_that_has_not_left() {
 }
 
 #[test]
-fn a_block_that_is_put_again_after_the_witnesses_have_pruned_it_is_too_old() {
+fn a_block_that_is_put_again_after_the_witnesses_have_pruned_it_is_too_old_unless_logged_as_confirmed()
+ {
     let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
     net.nodes[1..].iter_mut().for_each(|node| node.config.retain_blocks = 8);
     net.start_all();
     crate::chain(&mut net, 1..=20, 500, &[]);
     net.run(3000);
     assert!(net.confirm(0, 20).is_safe());
+    assert!(net.confirm(0, 1).result().is_ok(), "it was confirmed in the background");
+    let (now, disk) = (net.now, &mut net.nodes[0].disk);
+    disk.ledger = Default::default();
+    disk.blocks.clone().into_values().for_each(|block| disk.store(now, block));
     assert_eq!(format!("{:?}", net.confirm(0, 1).result()), "Err(TooOld)");
 }
 

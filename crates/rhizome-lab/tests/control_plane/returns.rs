@@ -230,3 +230,29 @@ fn a_founder_with_a_backup_from_before_the_others_joined_copies_from_them() {
     let lacked = (1..=100).filter(|&height| !net.nodes[3].disk.has_file(name(&net, 0, height)));
     assert_eq!(lacked.count(), 0);
 }
+
+#[test]
+fn a_stray_that_a_large_witness_has_inherited_shuts_out_no_other_block() {
+    let mut all = members(4, 2);
+    all.iter_mut().zip([20, 20, 40, 20]).for_each(|(member, stake)| member.stake = stake);
+    let mut net = running(4, roster(all, Schedule::Any).with_positions(Positions::Trusted));
+    let stray = net.dud(0, 1, 0).hash();
+    let refuse = |net: &mut Net, node| {
+        let verdict = move |header: &Header| {
+            if header.hash == stray { Admission::Ignore } else { Admission::Relay }
+        };
+        net.mesh(node).set_judge(Arc::new(verdict));
+    };
+    (1..4).for_each(|node| refuse(&mut net, node));
+    assert!(put(&mut net, 0, 1).is_err());
+    cut_off(&mut net, [3]);
+    net.start(2);
+    refuse(&mut net, 2);
+    net.run(10_000);
+    assert!(!net.nodes[2].disk.inherited.is_empty());
+    assert!(put(&mut net, 1, 1).is_err_and(|error| error.starts_with("Unconfirmed")));
+    cut_off(&mut net, []);
+    assert!(net.confirm(1, 1).is_safe());
+    net.start(2);
+    assert!(net.confirm(1, 1).is_safe(), "after another start");
+}

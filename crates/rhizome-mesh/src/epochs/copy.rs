@@ -16,7 +16,7 @@ use std::time::Duration;
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::time::LISTEN_FOR;
 use rhizome_overlay::PublicKey;
-use rhizome_wire::names::{BlockHash, Height};
+use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::{self, Spans};
 use rhizome_wire::wire::{Name, Names, NamesRequest, Phase, Post};
 
@@ -64,7 +64,9 @@ pub(super) struct Copy {
 /// What keeps a witness that has returned from being sound, if its disk was an old one.
 pub(super) struct Rest {
     /// See [`Estate::put_off`].
-    pub heights: BTreeSet<Height>,
+    pub put_off: BTreeSet<Height>,
+    /// The open heights of inherited blocks, which a witness that has yet to answer may [refute](Estate::refuted).
+    pub refutable: BTreeSet<Height>,
     /// Most of the other witnesses have yet to answer.
     pub is_bare: bool,
 }
@@ -137,13 +139,34 @@ impl Copy {
         self.estates.first().into_iter().flat_map(move |(_, estate)| estate.at(height))
     }
 
+    /// See [`Estate::refuted`].
+    pub fn take_refuted(&mut self) -> Vec<BlockName> {
+        self.estates
+            .first_mut()
+            .map_or(Vec::new(), |(_, estate)| std::mem::take(&mut estate.refuted))
+    }
+
     /// Follows a returning witness's [conclusion](Self::conclude). Returns whether anything is left to learn.
-    pub fn keep_rest(&mut self, floor: Height) -> bool {
+    pub fn keep_rest(&mut self, candidate: &Candidate<'_>, table: &Table) -> bool {
+        let &Candidate { me, epoch, limits, .. } = candidate;
+        let serving = self.survey.sheets().filter(|(_, sheet)| epoch.is_served_by(&sheet.post));
+        let serving =
+            BTreeSet::from_iter(serving.map(|(member, _)| table.roster().member(member).key));
+        let has_heard_all = epoch.witnesses.keys().all(|key| key == me || serving.contains(&key));
+        let is_refutable = |name: &BlockName| {
+            let delivered = table.listed(name.height).filter(|entry| entry.is_delivered);
+            !has_heard_all
+                && !limits.closed.contains(name.height)
+                && delivered.is_none_or(|entry| entry.header.name() != *name)
+        };
+        let inherited = table.inherited.iter().map(|block| block.header.name());
         let rest = self.estates.first().map(|(way, estate)| Rest {
-            heights: estate.put_off.range(floor.plus(1)..).copied().collect(),
+            put_off: estate.put_off.range(table.floor().plus(1)..).copied().collect(),
+            refutable: inherited.filter(is_refutable).map(|name| name.height).collect(),
             is_bare: *way == Way::BareReturn,
         });
-        self.rest = rest.filter(|rest| rest.is_bare || !rest.heights.is_empty());
+        self.rest = rest
+            .filter(|rest| rest.is_bare || !rest.put_off.is_empty() || !rest.refutable.is_empty());
         self.owed = Owed::default();
         self.rest.is_some()
     }
@@ -185,7 +208,11 @@ impl Copy {
             || !self.estates.iter().map(|(way, _)| way).eq(&ways)
         {
             let asked = |height| {
-                self.rest.as_ref().is_none_or(|rest| rest.is_bare || rest.heights.contains(&height))
+                self.rest.as_ref().is_none_or(|rest| {
+                    rest.is_bare
+                        || rest.put_off.contains(&height)
+                        || rest.refutable.contains(&height)
+                })
             };
             let estate = |way| (way, Estate::of(&sources(way), asked, table));
             self.estates = ways.into_iter().map(estate).collect();

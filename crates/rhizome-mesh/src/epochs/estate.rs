@@ -69,6 +69,8 @@ pub(super) struct Estate {
     has_strays: bool,
     /// The heights at which such a block is only put off, and is not stored.
     pub put_off: BTreeSet<Height>,
+    /// The blocks that a returning witness has inherited at open heights, and that have turned out to be strays.
+    pub refuted: Vec<BlockName>,
     /// Sources have pruned heights for which the window has room. One with a longer window may have blocks there.
     is_short: bool,
 }
@@ -97,6 +99,16 @@ impl Estate {
             held.for_each(|name| holders.entry(name).or_default().push(key));
         }
         let me = &sources.candidate.me;
+        let inherited = table.inherited.iter().map(|block| block.header.name());
+        let is_refutable = |name: &BlockName| {
+            sources.is_return()
+                && asked(name.height)
+                && !sources.candidate.limits.closed.contains(name.height)
+        };
+        let refuted = Vec::from_iter(inherited.filter(is_refutable).filter(|name| {
+            let holds = |key: &PublicKey| holders.get(name).is_some_and(|who| who.contains(&key));
+            Verdict::of(sources, name.height, &holds).is_stray
+        }));
         let heights = BTreeSet::from_iter(holders.keys().map(|name| name.height));
         for entry in table.newest_first().filter(|entry| entry.is_delivered) {
             let name = entry.header.name();
@@ -124,7 +136,7 @@ impl Estate {
         claims.values_mut().for_each(|claims| claims.sort_by_key(|claim| Reverse(claim.weight)));
         let is_short = claims.len() < table.retain()
             && sources.sheets.values().any(|sheet| sheet.floor > table.floor());
-        Estate { claims, has_strays, put_off, is_short }
+        Estate { claims, has_strays, put_off, refuted, is_short }
     }
 
     /// The blocks at a height, the likeliest first.

@@ -113,6 +113,8 @@ pub(crate) struct Epochs {
     call_until: Time,
     fetch: Option<Fetch>,
     copy: Option<Copy>,
+    /// Inherited blocks that cannot have been confirmed, for the table to forget.
+    pub refuted: Vec<BlockName>,
 }
 
 impl Epochs {
@@ -146,6 +148,7 @@ impl Epochs {
             call_until: Time::ZERO,
             fetch: None,
             copy: None,
+            refuted: Vec::new(),
         }
     }
 
@@ -222,6 +225,11 @@ impl Epochs {
         self.rest().is_some_and(|rest| rest.is_bare)
     }
 
+    /// Whether a witness that has yet to answer may show that the inherited blocks at a height are strays.
+    pub fn may_refute(&self, height: Height) -> bool {
+        self.is_returning || self.rest().is_some_and(|rest| rest.refutable.contains(&height))
+    }
+
     fn rest(&self) -> Option<&Rest> {
         self.copy.as_ref()?.rest.as_ref()
     }
@@ -264,7 +272,7 @@ impl Epochs {
             is_witness: witnesses.contains(&self.me),
             is_in_office: own.is_in_office(),
             blocks_to_copy: (self.owed().map_or(0, |owed| owed.count))
-                .max(self.rest().map_or(0, |rest| rest.heights.len())),
+                .max(self.rest().map_or(0, |rest| rest.put_off.len())),
             is_changing,
             change_waits_for: concerned
                 .into_iter()
@@ -664,10 +672,12 @@ impl Epochs {
                 has_legacy.then(|| Legacy::of(record.is_from_copies, roster, own.next_height()));
             Copy::new(now, stamp, floor, legacy)
         });
-        match copy.conclude(now, &candidate, own.table) {
+        let concluded = copy.conclude(now, &candidate, own.table);
+        self.refuted.extend(copy.take_refuted());
+        match concluded {
             Some(_) if post.phase == Phase::Returning => {
                 self.is_returning = false;
-                if !copy.keep_rest(floor) {
+                if !copy.keep_rest(&candidate, own.table) {
                     return self.copy = None;
                 }
             }

@@ -72,9 +72,9 @@ impl<B: Backend> Mesh<B> {
     /// Whether it never gives a receipt for this block. A closed height may be bound to one that it has inherited.
     pub fn rules_out(&self, name: BlockName) -> bool {
         let bound = self.epochs.limits().bound_to(name.height, &self.table).map(SignedHeader::name);
-        // A restored witness may have vouched for the rival.
-        (self.epochs.closed().contains(name.height) || self.table.is_contested(name.height))
-            && bound != Some(name)
+        let is_contested =
+            self.table.is_contested(name.height) && !self.epochs.may_refute(name.height);
+        (self.epochs.closed().contains(name.height) || is_contested) && bound != Some(name)
             || self.table.is_skipped(name.height)
     }
 
@@ -105,6 +105,7 @@ impl<B: Backend> Mesh<B> {
                     || !self.table.is_cancelled(header.name())
                         && self.gate.admits(header, &self.table)
             }),
+            None if self.table.is_contested(height) => None,
             None => self.header(height).filter(|header| self.holds(header.name())),
         };
         header.map(SignedHeader::name).filter(|&name| !self.rules_out(name))
@@ -176,6 +177,7 @@ impl<B: Backend> Mesh<B> {
         for (member, request) in self.epochs.handle_upkeep(now, stamp, self.polls.cut_off(), &own) {
             self.multicast.ask(now, member, &request);
         }
+        self.epochs.refuted.drain(..).for_each(|name| self.table.inherited.forget(name));
         self.multicast.out.events.extend(self.epochs.poll_save(now).map(Event::Epoch));
     }
 }

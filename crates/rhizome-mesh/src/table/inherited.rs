@@ -48,6 +48,13 @@ impl Inherited {
         }
     }
 
+    /// Forgets a stray. The log keeps it, so after a start the witness asks about it again.
+    pub fn forget(&mut self, name: BlockName) {
+        if let Some(at_height) = self.0.get_mut(&name.height) {
+            at_height.retain(|block| block.header.name() != name);
+        }
+    }
+
     /// Forgets the blocks up to a height.
     pub fn prune(&mut self, height: Height) {
         self.0.retain(|&other, _| other > height);
