@@ -256,3 +256,22 @@ fn a_stray_that_a_large_witness_has_inherited_shuts_out_no_other_block() {
     net.start(2);
     assert!(net.confirm(1, 1).is_safe(), "after another start");
 }
+
+#[test]
+fn an_emptied_one_of_two_witnesses_hears_the_producer_whose_block_it_has_confirmed_alone() {
+    let mut all = members(3, 1);
+    all[0].stake = 0;
+    let mut net = running(3, roster(all, Schedule::Any));
+    net.stop(2);
+    net.run(10_000);
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.stop(0);
+    net.wipe(1);
+    (1..3).for_each(|node| net.start(node));
+    net.run(20_000);
+    assert_eq!([1, 2].map(|node| net.request(node, 1)), ["not_ready"; 2]);
+    net.start(0);
+    assert!(net.run_until(30_000, |net| {
+        (0..3).all(|node| net.is_ready(node) && net.get(node, 1) == "200")
+    }));
+}

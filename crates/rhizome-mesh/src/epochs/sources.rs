@@ -75,6 +75,8 @@ pub(super) struct Candidate<'a> {
     pub may_have_served: bool,
     /// See [`Candidate::producers_to_hear`].
     pub producers: Vec<PublicKey>,
+    /// See [`Candidate::third_member`].
+    pub third: Option<PublicKey>,
 }
 
 /// The ways to take office. Each says whose word is enough.
@@ -146,7 +148,9 @@ impl Sources<'_> {
         has_inherited
             && (!self.candidate.may_have_served || has_most_others())
             && (own.phase != Phase::Empty
-                || self.has_no_loss(witnesses, votes, true) && has_most_others())
+                || self.has_no_loss(witnesses, votes, true)
+                    && has_most_others()
+                    && self.candidate.third.iter().all(&names))
     }
 
     /// Whether a returning witness may leave out a block that these members lack: it had no quorum even with the
@@ -206,6 +210,14 @@ impl Sources<'_> {
 }
 
 impl Candidate<'_> {
+    /// The producer that two witnesses serve in a roster of three. Either confirms its blocks, so one that has lost
+    /// its disk must hear the producer too.
+    pub fn third_member(epoch: &Epoch, roster: &Roster) -> Option<PublicKey> {
+        let mut producers = roster.producers().iter().map(|&id| roster.member(id).key);
+        let are_three = epoch.witnesses.len() == 2 && roster.len() == 3;
+        producers.find(|key| are_three && !epoch.witnesses.contains(key))
+    }
+
     /// The producers, if a witness with this post may take office on [everyone's](Way::Everyone) word. It may not if it
     /// produces too, or if it could have handed over to other witnesses by itself.
     pub fn producers_to_hear(
