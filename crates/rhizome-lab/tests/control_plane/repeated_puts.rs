@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use rhizome_mesh::Schedule;
+
 use crate::custody::{confirm_all, name};
 use crate::epochs::{cut_off, put, refounded, running, staked};
-use crate::net::{Put, bytes};
+use crate::net::{Net, Put, bytes, members, roster};
 
 /// Open: see `journal/bugs/wiped-producer-refuses-confirmed-bytes.md`.
 #[test]
@@ -56,4 +58,22 @@ fn they_get_no_409_if_they_were_confirmed_in_the_background() {
     net.run(10_000);
     let ended = net.confirm(0, 1);
     assert!(ended.result().is_ok() || !ended.is_ruled_out, "a 409 for confirmed bytes");
+}
+
+#[test]
+fn they_get_no_409_while_an_emptied_producer_has_yet_to_hear_their_header() {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 600);
+    net.start_all();
+    confirm_all(&mut net, 1..=500);
+    let name = name(&net, 0, 101);
+    net.wipe(0);
+    net.start(0);
+    for _ in 0..600 {
+        match net.publish_again(0, name, bytes(101, 1000, 0)) {
+            Put::Later => net.run(100),
+            put => return assert!(matches!(put, Put::Taken), "a 409 for confirmed bytes"),
+        }
+    }
+    panic!("the bytes are never taken");
 }

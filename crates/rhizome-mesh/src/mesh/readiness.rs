@@ -62,6 +62,15 @@ impl<B: Backend> Mesh<B> {
         self.polls.is_settled()
     }
 
+    /// An error while other members hold a block at this height whose header has yet to come.
+    pub fn has_heard_of(&self, height: Height) -> Result<(), NotReady> {
+        let is_coming = self.table.lacks(height)
+            && height > self.table.floor()
+            && self.gate.may_admit(height).is_none()
+            && self.polls.held_by_a_third_of_the_others().contains(height);
+        if is_coming { Err(NotReady::CatchingUp { missing: 1 }) } else { Ok(()) }
+    }
+
     /// Asks other members anew which blocks they hold, for [`is_absent`](Self::is_absent) since `now`.
     pub fn poll_members(&mut self, now: Time) {
         self.polls.begin_denial(now);

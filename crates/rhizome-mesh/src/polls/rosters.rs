@@ -61,7 +61,7 @@ impl Polls {
         answer.held = held.highest_first().collect();
     }
 
-    pub(super) fn held_by_a_third_of_the_others(&self) -> Spans {
+    pub fn held_by_a_third_of_the_others(&self) -> Spans {
         self.listed_by_a_third_of(&self.witnesses.panel.others(), held)
     }
 

@@ -119,6 +119,8 @@ impl Chain {
             || self.recall.is_used_up(height, &self.witnesses)
             || mesh.is_left_behind(height)
         {
+            // These may be the bytes of the block that is on its way.
+            mesh.has_heard_of(height).map_err(|reason| PublishError::NotReady(reason.into()))?;
             Err(PublishError::TooOld)
         } else if !self.witnesses.is_off && self.unconfirmed.forbids(now, mesh, height) {
             Err(PublishError::Busy)
