@@ -279,8 +279,11 @@ fn a_follower_does_not_deny_a_block_that_its_pin_has_cancelled() {
     let (now, name) = (net.now, net.signed[0].name());
     net.mesh(5).cancel(now, name);
     net.start(6);
-    net.run(10_000);
-    assert_eq!((net.is_ready(5), net.request(6, 1)), (true, "not_ready"));
+    for _ in 0..100 {
+        assert_ne!(net.request(6, 1), "404");
+        net.run(100);
+    }
+    assert_eq!((net.is_ready(5), net.request(6, 1)), (true, "200"));
 }
 
 #[test]

@@ -160,6 +160,13 @@ impl Copy {
                 && delivered.is_none_or(|entry| entry.header.name() != *name)
         };
         let inherited = table.inherited.iter().map(|block| block.header.name());
+        // A long sheet is the last to be renewed.
+        if self.rest.is_some()
+            && self.survey.sheets().count() < self.asked.len()
+            && self.estates.iter().any(|(_, estate)| estate.is_short)
+        {
+            return true;
+        }
         let rest = self.estates.first().map(|(way, estate)| Rest {
             put_off: estate.put_off.range(table.floor().plus(1)..).copied().collect(),
             refutable: inherited.filter(is_refutable).map(|name| name.height).collect(),

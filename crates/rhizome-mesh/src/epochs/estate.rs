@@ -72,7 +72,7 @@ pub(super) struct Estate {
     /// The blocks that a returning witness has inherited at open heights, and that have turned out to be strays.
     pub refuted: Vec<BlockName>,
     /// Sources have pruned heights for which the window has room. One with a longer window may have blocks there.
-    is_short: bool,
+    pub is_short: bool,
 }
 
 /// What a witness lacks of an [`Estate`].

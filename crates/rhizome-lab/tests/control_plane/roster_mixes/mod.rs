@@ -63,8 +63,6 @@ enum Breach {
     /// The same, with other producers' blocks above it.
     AcceptedPushedOut,
     PrunedEarly,
-    /// A stall of only those nodes whose pins have waived or pruned a block.
-    StarvedByPins,
     /// A stall of only those nodes that have no place for a block which too few witnesses show.
     StarvedOfPlaces,
     /// A node is ready, long after it has lost the file of a delivered block.

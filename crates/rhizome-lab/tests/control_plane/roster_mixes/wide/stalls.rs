@@ -29,10 +29,6 @@ impl Story {
         {
             return None;
         }
-        let withholds = |&pin: &usize| self.has_waived(pin, name) || height <= disk(pin).floor;
-        if node >= self.cast.public && self.cast.sentries.iter().any(withholds) {
-            return Some(Breach::StarvedByPins);
-        }
         let is_passed_over = self.clients[node].position >= Some(height)
             && this.mesh.as_ref()?.header(name.height).is_none()
             && !this.disk.entered.iter().any(|span| span.contains(&name.height));

@@ -6,8 +6,7 @@ use crate::roster_mixes::runs::{Plot, play, seeds};
 use crate::roster_mixes::{Breach, Seen};
 
 /// The kinds of breach that have an expected failure, in [`crate::repeated_puts`] or in [`crate::starved_nodes`].
-const OPEN: [Breach; 3] =
-    [Breach::ForgottenRefused, Breach::StarvedByPins, Breach::StarvedOfPlaces];
+const OPEN: [Breach; 2] = [Breach::ForgottenRefused, Breach::StarvedOfPlaces];
 
 /// The least that a hundred histories must have seen. Most are about half of what they do see.
 const LEAST: [(Seen, usize); 12] = [
