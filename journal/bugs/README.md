@@ -14,8 +14,6 @@ These are the open and partly fixed bugs, worst first.
 | If a trusted producer [signs a whole window of wrong, far heights](b1-window-of-far-heights-ends-the-chain.md), nodes without a position prune the confirmed blocks, and no key can go on at the true height. | Set `positions = "given"`, or a clock. |
 | A sole producer's block that skips up to 2^20 heights [uses them up, even once it is disowned](z4-disowned-block-keeps-the-heights-below-it.md). | Go on above that block. `positions = "given"` prevents it. |
 | On a fast chain, a node that is short of CPU reports gaps [after a pause](cp3-links-time-out-in-own-socket.md), or [as a follower with an empty disk](cp4-starved-follower-gives-up-blocks.md). | Give it more CPU, and raise `retain_blocks`. |
-| If all nodes restart without a producer's entry, [its confirmed blocks can become gaps](sr1-objection-ends-without-consent.md) at nodes that were away. | Run `rhizome config check` before each restart. |
-| After a dispute, [backups that are restored in turn can lose the confirmed block, or confirm its rival](wt1-restored-witnesses-vouch-for-the-loser.md), if a witness is out of reach each time. | Restore only while all others are in reach, or start with an empty disk. |
 
 ### Wrong answers
 
@@ -24,14 +22,11 @@ These are the open and partly fixed bugs, worst first.
 | In a roster of three, [two processes with one key can both get a 201](b23-twins-both-get-201.md) for one height. | Start a standby only once the first process is certainly gone, or have four witnesses. |
 | After a broken stream and a lost disk, [a producer can sign against its own beginning](b15-wiped-producer-contradicts-its-stream.md). Readers get `withdrawn`, and others may keep evidence. | Begin the second try with all that you sent, or skip the height. |
 | If a block's write fails while a later `PUT` is open, [the failed height gets 409](b53-later-block-closes-a-failed-height.md) when you try again. | Put a block only once the one before has its answer. |
-| [A confirmed block that is put again gets no 200](b32-old-confirmed-block-is-refused.md) if the witnesses have pruned it and its producer has not. | Give the producer no longer window than the witnesses. |
-| [A hidden member says "ready and healthy"](op8-hidden-member-is-healthy-too-soon.md) while a change of validators still waits. | Ask a public member before you stop the leavers. |
 | After a producer has lost its disk, [a height that had no 201 can get a second block](p01-unconfirmed-height-signed-again.md). At most one is confirmed, and nodes say `disputed`. | Put the same bytes until you have a 201 or a 409. |
-| A producer that has no record of a 201 [answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) after a refounding, a dispute or a lie in a handover. | Fetch the block by hash before you believe a 409. |
+| A producer that has no record of a 201 [answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) after a refounding, or a handover that shut the height. | Fetch the block by hash before you believe a 409. |
 | Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
 | [A client that is given only an address believes whoever listens there](tk3b-client-without-a-token-believes-a-stranger.md), even its 201. | Give clients `--config` or the token's file. |
 | An empty node [reports no gap below a wrong `first_height`](b29-first-height-hides-confirmed-blocks.md) once the witnesses have pruned those blocks. | Never set it above the chain's first block. |
-| A handover while a witness is down can give [a block beyond the horizon a 409](handover-shuts-an-early-block.md). | Give the position before you publish. |
 | Heights that a sole producer [skips across its restart or a cut](b17-skip-across-a-restart-is-a-gap.md) are a `gap`. | Ask your consensus whether they had blocks. |
 | A `Transport` that keeps 32 rivals [may be ready without a block that it has fetched](cl6-transport-drops-a-heights-only-block.md). | Keep the bytes that the fetch gives. |
 
@@ -39,14 +34,8 @@ These are the open and partly fixed bugs, worst first.
 
 | What you see | What to do |
 |---|---|
-| After a power loss [a producer stays `busy`](sd1-power-loss-keeps-a-producer-busy.md) while one witness is down and another has a shorter window. | Bring the witness back. Give all the same window. |
-| With one public member, [no node is ready after most of its pins have restarted](rc5-hub-is-never-ready-after-a-restart.md). | Restart the public member. |
-| Where terms have different witnesses, [a node with an empty disk never catches up](ld9-empty-node-asks-the-first-terms-witnesses.md) if the first term's are down, or [it was the only one](op7-first-producer-revives-its-epoch.md). | List the same witnesses for all terms. |
-| If stakes change every few seconds, [no handover may follow for a minute or more](ld10-steady-changes-of-stake-stop-handovers.md). The old stakes go on confirming. | Wait for each change to take office. |
-| [A witness with over two thirds of the stake that loses its disk](g6-large-witness-never-returns.md) never takes office again, and nothing is confirmed. | Refound. |
 | [Two of three witnesses stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md), until the third is back. | Have four witnesses. |
-| If several producers may sign any height, [two of three witnesses confirm nothing](ld12-two-of-three-confirm-nothing-under-any.md), although `status` says that two suffice. | Have four witnesses, or take turns. |
-| After its position has leapt, [a node may stay unready for a window](confirmed-block-finds-no-place.md). So may [a follower whose pins have refused a confirmed block](pins-starve-a-follower.md). | Fetch the block by hash, or wait for newer ones. |
+| After its position has leapt, [a node may stay unready for a window](confirmed-block-finds-no-place.md). | Fetch the block by hash, or wait for newer ones. |
 | [A sparse chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md). | Lower the old key's `last_height` to its last block. |
 | If a producer with a third of the stake has signed beyond the horizon, [restarted nodes can stay unready](rt7-early-block-keeps-restarted-nodes-unready.md) until the chain gets there. | Sign only within the horizon. |
 | With a very long window, [a backlog of unconfirmed blocks hangs its producer](st1-backlog-hangs-the-producer.md). | Wait for each block's 201. |
@@ -58,7 +47,6 @@ These are the open and partly fixed bugs, worst first.
 | At a node that is no witness, [the lost file of a second block at a height](sd6-lost-file-of-a-rival-is-never-fetched.md) is not fetched again. | Fetch it by hash. |
 | [A lost file stays `fetching`](op4-block-signed-again-is-never-repaired.md) if the producer signed that block again after it had lost its disk. | Read it by hash. |
 | A node that keeps 32 rivals and [fetches another loser by hash](ld11-33rd-rival-cancels-the-confirmed-block.md) never delivers the confirmed block there, and is unready for 64 blocks. | Fetch fewer than 32 refused blocks in a window. |
-| [A follower stays unready](b54-follower-stays-unready.md) if its pins keep fewer than 64 blocks, or have all cancelled a confirmed one. | Give the pins the follower's window, and pin several. |
 | `by-hash`: [a block never comes through a relay](cl1-slow-block-never-comes-through-a-relay.md) whose line needs over 6.6 s for it. | Ask at that relay, or pin a node that holds the block. |
 | Above about ten blocks a second, [a far node that was away for nearly the whole window](v05-fast-chain-outruns-catch-up.md) gets a `gap` for the oldest blocks. | Raise `retain_blocks` by the blocks of 3 s. |
 | On a line of several Gbit/s, [a node with too little CPU for the load](fast-line-outruns-a-slow-node.md) may lack a block until the load ends, or until the window has passed it. | Give it four cores, and raise `retain_blocks`. |

@@ -4,8 +4,9 @@
 
 **How it showed.** With one of three nodes down, the producer restarted cleanly. For 70 s it signed nothing, and neither node was ready. Real processes.
 
-**Cause,** from reading. It is deliberate. A node cannot tell that its disk is not an old one, and it may have confirmed a block with the absent witness alone.
+**Cause.** It is deliberate. A node cannot tell that its disk is not an old one, and it may have confirmed a block with the absent witness alone.
 
-**Proposed fix.** None is known that is safe with an old disk. The status could name the witness that is needed.
+**Fix.** None is possible. Let A restart while C is down. In one history nothing has happened since A's disk was written. In another, A and C have confirmed a further block without B, and A's disk is a backup from before that.
+A's disk and all that B can say are alike in both. So if A signs or says "ready" in the first, it signs against a confirmed block, or hides it, in the second. The only way out is to need all three for each 201, which spares nobody.
 
 **Test.** `two_of_three_go_on_after_one_of_them_has_restarted` in `crates/rhizome-lab/tests/control_plane/epochs.rs` is expected to fail.
