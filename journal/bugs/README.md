@@ -37,7 +37,6 @@ These are the open and partly fixed bugs, worst first.
 | [Two of three witnesses stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md), until the third is back. | Have four witnesses. |
 | After its position has leapt, [a node may stay unready for a window](confirmed-block-finds-no-place.md). | Fetch the block by hash, or wait for newer ones. |
 | [A sparse chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md). | Lower the old key's `last_height` to its last block. |
-| If a producer with a third of the stake has signed beyond the horizon, [restarted nodes can stay unready](rt7-early-block-keeps-restarted-nodes-unready.md) until the chain gets there. | Sign only within the horizon. |
 | With a very long window, [a backlog of unconfirmed blocks hangs its producer](st1-backlog-hangs-the-producer.md). | Wait for each block's 201. |
 
 ### Blocks that do not come, or come slowly

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rhizome_link::{Budget, PeerId, Time};
+use rhizome_multicast::config::SPREADING_BLOCKS;
 use rhizome_multicast::neighbours::QUESTIONS;
 use rhizome_multicast::time::LEAST_PAUSE;
 use rhizome_wire::names::{BlockName, Height};
@@ -48,6 +49,8 @@ pub(crate) struct Sheet {
     pub proven: Spans,
     /// Each page's heights and floor.
     floors: Vec<(Span, Height)>,
+    /// How many names have gone since, as the floor has risen.
+    pruned: usize,
 }
 
 impl Sheet {
@@ -56,6 +59,13 @@ impl Sheet {
         let held = self.names.values().filter(|name| name.is_held);
         held.map(|&Name { height, hash, .. }| BlockName { height, hash })
             .chain(self.further.iter().copied())
+    }
+
+    /// The member's floor, if it has named too few blocks to fill a window of this length. Otherwise the heights that
+    /// it has pruned are leaving that window too.
+    pub fn floor_if_short_of(&self, retain: usize) -> Height {
+        let is_short = self.names.len() + self.pruned + SPREADING_BLOCKS < retain;
+        if is_short { self.floor } else { Height::ZERO }
     }
 
     /// The floor as of the pages for these heights. The member may have pruned them before it wrote another page.
@@ -148,6 +158,7 @@ impl Survey {
         let Some(Progress { sheet, .. }) = complete.filter(|it| it.sheet.floor < floor) else {
             return false;
         };
+        sheet.pruned += sheet.names.range(..=floor).count();
         sheet.names.retain(|&height, _| height > floor);
         sheet.further.retain(|name| name.height > floor);
         (sheet.floor, sheet.floors) = (floor, Vec::new());

@@ -41,9 +41,13 @@ struct Verdict {
 }
 
 impl Verdict {
-    fn of(sources: &Sources<'_>, height: Height, holds: Votes<'_>) -> Verdict {
+    fn of(sources: &Sources<'_>, height: Height, holds: Votes<'_>, table: &Table) -> Verdict {
         let lacks = |key: &PublicKey| {
-            !holds(key) && sources.sheets.get(key).is_none_or(|sheet| sheet.floor < height)
+            !holds(key)
+                && sources
+                    .sheets
+                    .get(key)
+                    .is_none_or(|sheet| sheet.floor_if_short_of(table.retain()) < height)
         };
         let backing = if sources.judges().is_third(holds) {
             Backing::Attested
@@ -107,7 +111,7 @@ impl Estate {
         };
         let refuted = Vec::from_iter(inherited.filter(is_refutable).filter(|name| {
             let holds = |key: &PublicKey| holders.get(name).is_some_and(|who| who.contains(&key));
-            Verdict::of(sources, name.height, &holds).is_stray
+            Verdict::of(sources, name.height, &holds, table).is_stray
         }));
         let heights = BTreeSet::from_iter(holders.keys().map(|name| name.height));
         for entry in table.newest_first().filter(|entry| entry.is_delivered) {
@@ -122,10 +126,14 @@ impl Estate {
         let (mut has_strays, mut put_off) = (false, BTreeSet::new());
         for (&name @ BlockName { height, hash }, holders) in &holders {
             let holds = |key: &PublicKey| holders.binary_search(&key).is_ok();
-            let blind = sources.sheets.values().filter(|sheet| height <= sheet.floor).count();
+            let blind = sources
+                .sheets
+                .values()
+                .filter(|sheet| height <= sheet.floor_if_short_of(table.retain()))
+                .count();
             let Verdict { may_be_confirmed, is_stray, may_put_off, weight, backing } = *(verdicts
                 .entry((holders, blind)))
-            .or_insert_with(|| Verdict::of(sources, height, &holds));
+            .or_insert_with(|| Verdict::of(sources, height, &holds, table));
             if may_be_confirmed && !is_stray && !may_put_off {
                 claims.entry(height).or_default().push(Claim { hash, weight, backing });
             } else if may_be_confirmed && height > table.floor() {
@@ -135,7 +143,10 @@ impl Estate {
         }
         claims.values_mut().for_each(|claims| claims.sort_by_key(|claim| Reverse(claim.weight)));
         let is_short = claims.len() < table.retain()
-            && sources.sheets.values().any(|sheet| sheet.floor > table.floor());
+            && sources
+                .sheets
+                .values()
+                .any(|sheet| sheet.floor_if_short_of(table.retain()) > table.floor());
         Estate { claims, has_strays, put_off, refuted, is_short }
     }
 
