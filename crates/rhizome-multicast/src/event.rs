@@ -143,6 +143,8 @@ pub struct Recovered {
     pub lost_inherited: Vec<BlockName>,
     /// The blocks of [`Event::Rival`] that are kept.
     pub rivals: Vec<BlockName>,
+    /// The lowest height at which a block was ever delivered, even if it has been pruned.
+    pub lowest: Option<Height>,
     /// The blocks that the host has seen confirmed.
     pub confirmed: Vec<BlockName>,
     /// The last [`Event::Released`], which need not have been synced.

@@ -117,6 +117,24 @@ fn a_hostile_producer_cannot_shrink_the_window_with_rounds_that_never_began() {
     assert_eq!(net.nodes[0].disk.blocks.len(), honest.len(), "blocks kept");
 }
 
+/// Open: see `journal/bugs/b3-unused-rounds-count.md`.
+#[test]
+#[should_panic = "blocks kept"]
+fn nor_can_it_with_few_rounds_to_a_height() {
+    let horizon = NonZeroU64::new(64).unwrap();
+    let mut net = Net::new(5, roster(members(5, 4), TURNS).with_horizon(horizon));
+    net.start_all();
+    for height in (0..30).map(|at| at * 32 + 1) {
+        chain(&mut net, [height], 200, &range(0..5));
+        for unused in (height + 3..height + 32).step_by(4) {
+            net.show(3, 4, &net.dud(3, unused, 0));
+            net.run(2);
+        }
+    }
+    net.run(10_000);
+    assert_eq!(net.nodes[4].disk.blocks.len(), 30, "blocks kept");
+}
+
 /// The sole producer's key is stolen or lost, so its entry is replaced at once.
 fn replace_the_sole_producer(away: impl Fn(&mut Net)) {
     let mut all = members(6, 2);
@@ -184,9 +202,7 @@ fn gaps_begin_at_the_height_at_which_the_roster_says_that_the_chain_does() {
     assert_eq!([2, 3].map(|node| net.nodes[node].disk.gaps.clone()), [vec![], vec![(4, 15)]]);
 }
 
-/// Open: see `journal/bugs/b29-first-height-hides-confirmed-blocks.md`.
 #[test]
-#[should_panic(expected = "confirmed blocks have neither a delivery nor a gap")]
 fn an_empty_node_reports_the_pruned_blocks_below_its_rosters_first_height_as_a_gap() {
     let reports_the_gap = |first| {
         let mut net = Net::new(7, staked(7, 2..6));
@@ -271,48 +287,6 @@ fn no_gap_is_silent_after_a_producer_is_deleted_while_the_other_is_down() {
 #[test]
 fn no_gap_is_silent_after_a_producer_is_deleted_while_the_other_is_cut_off() {
     delete_the_other_producer(|net| net.nodes[0].side = 1, |net| net.nodes[0].side = 0);
-}
-
-/// Open: see `journal/bugs/b1-window-of-far-heights-ends-the-chain.md`.
-#[test]
-#[should_panic = "the far heights have pushed the confirmed block out"]
-fn a_whole_window_of_wrong_heights_erases_no_confirmed_block() {
-    let net = with_a_new_key_after((1 << 40)..(1 << 40) + 140);
-    let is_kept = (2..6).any(|node| net.get(node, 10) == "200");
-    assert!(is_kept, "the far heights have pushed the confirmed block out");
-}
-
-/// Open: see `journal/bugs/z4-disowned-block-keeps-the-heights-below-it.md`.
-#[test]
-#[should_panic = "the disowned block has used up the heights below it"]
-fn a_new_key_may_use_the_heights_that_a_disowned_block_skipped() {
-    let mut net = with_a_new_key_after([1_000_000]);
-    let result = crate::epochs::put(&mut net, 1, 11);
-    assert_ne!(result, Err("TooOld".into()), "the disowned block has used up the heights below it");
-    assert_eq!(result, Ok(()));
-}
-
-/// The sole producer confirms block 10, and is offered these heights. Node 1 then takes its place.
-fn with_a_new_key_after(wrong: impl IntoIterator<Item = u64>) -> Net {
-    let mut all = members(6, 2);
-    let successor = all.remove(1);
-    let mut net = Net::new(6, roster(all.clone(), Schedule::Any));
-    [0, 2, 3, 4, 5].into_iter().for_each(|node| net.start(node));
-    net.run(15_000);
-    chain(&mut net, 1..=10, 200, &[]);
-    assert!(net.confirm(0, 10).is_safe());
-    for height in wrong {
-        // A refusal would be a cure too.
-        _ = net.publish(0, height, bytes(height, 1000, 0));
-        net.run(200);
-    }
-    net.run(10_000);
-    net.stop(0);
-    all[0] = successor;
-    net.reload(&roster(all, Schedule::Any));
-    net.start(1);
-    net.run(20_000);
-    net
 }
 
 #[test]

@@ -13,6 +13,7 @@
 
 mod answer;
 mod health;
+mod heights;
 mod holdings;
 mod lot;
 mod panel;
@@ -531,11 +532,6 @@ impl Polls {
     /// See [`Read::excuse`].
     pub fn excuse(&mut self, member: PeerId, name: BlockName, until: Time) {
         self.witnesses.excuse(member, name, until);
-    }
-
-    /// See [`Read::widely_held`].
-    pub fn widely_held(&self, own: &Holdings<'_>) -> BTreeSet<Height> {
-        self.witnesses.widely_held(own)
     }
 
     /// See [`Read::needed`].

@@ -151,6 +151,7 @@ impl Panel {
         self.kind == Kind::Filed && roster.public_len() < 2
     }
 
+    /// The set without this node.
     pub fn others(&self) -> WitnessSet {
         self.set.filter(|key| *key != self.me)
     }

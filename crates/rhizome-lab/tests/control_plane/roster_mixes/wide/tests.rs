@@ -5,8 +5,8 @@ use crate::roster_mixes::kind::Kind;
 use crate::roster_mixes::runs::{Plot, play, seeds};
 use crate::roster_mixes::{Breach, Seen};
 
-/// The kinds of breach that have an expected failure, in [`crate::repeated_puts`] or in [`crate::starved_nodes`].
-const OPEN: [Breach; 2] = [Breach::ForgottenRefused, Breach::StarvedOfPlaces];
+/// The kinds of breach that have an expected failure, in [`crate::repeated_puts`].
+const OPEN: [Breach; 1] = [Breach::ForgottenRefused];
 
 /// The least that a hundred histories must have seen. Most are about half of what they do see.
 const LEAST: [(Seen, usize); 12] = [
