@@ -53,8 +53,7 @@ impl Heir {
                 || before.remove(&name).unwrap_or(Debt { since: now, tries: 0, retry_at: now });
             self.debts.entry(name).or_insert_with(new);
         }
-        let beyond =
-            table.inherited.newest_first().nth(table.retain()).map(|block| block.header.height());
+        let beyond = table.inherited.heights_on_disk().nth(table.retain());
         self.spent =
             beyond.min(epochs.owed().map(|owed| owed.from.below())).unwrap_or(Height::ZERO);
     }

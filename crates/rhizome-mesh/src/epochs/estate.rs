@@ -111,7 +111,10 @@ impl Estate {
         };
         let refuted = Vec::from_iter(inherited.filter(is_refutable).filter(|name| {
             let holds = |key: &PublicKey| holders.get(name).is_some_and(|who| who.contains(&key));
-            Verdict::of(sources, name.height, &holds, table).is_stray
+            let keeps = |key: &PublicKey| {
+                sources.sheets.get(key).is_some_and(|sheet| sheet.floor < name.height)
+            };
+            sources.is_stray(&|key| keeps(key) && !holds(key))
         }));
         let heights = BTreeSet::from_iter(holders.keys().map(|name| name.height));
         for entry in table.newest_first().filter(|entry| entry.is_delivered) {

@@ -78,6 +78,11 @@ impl Inherited {
         self.0.values().rev().filter_map(|at_height| at_height.first())
     }
 
+    /// The heights at which the disk has inherited blocks, highest first. Some may be [forgotten](Self::forget).
+    pub fn heights_on_disk(&self) -> impl Iterator<Item = Height> {
+        self.0.keys().rev().copied()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Heirloom> {
         self.0.values().flatten()
     }
