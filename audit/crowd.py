@@ -49,6 +49,8 @@ class Crowd:
         connection.close()
         self.record.append({"why": why, "node": node, "disk": disk, "began": began, "t": time.time(), "status": status, "got": blake3(got).hexdigest(),
                             "error": json.loads(got).get("error") if status >= 400 else None, **facts})
+        if status == 503 and b'"outdated"' in got and disk:
+            self.net.call(node, "PUT", "/v1/highest-signed", '{"height": 0}')
         return status
 
     def bid(self, node, height, block):

@@ -102,7 +102,9 @@ class Net:
     def put(self, i, height, text="block", query=""):
         for _ in range(50):
             status, body = self.call(i, "PUT", f"/v1/blocks/{height}{query}", f"{text} {height}")
-            if b"busy" not in body:
+            if b'"outdated"' in body:  # It has lost its disk, and gets the word of a client that keeps its bytes.
+                self.call(i, "PUT", "/v1/highest-signed", '{"height": 0}'), until(10, lambda: self.is_ready(i))
+            elif b"busy" not in body:
                 break
             time.sleep(0.2)
         return status

@@ -94,6 +94,8 @@ class Streams(Storm):
             answer, status = response.read(), response.status
         client.note("put", began=began, ended=ended, sent=sent, height=height, status=status, answer=json.loads(answer or b"{}"),
                     hash=blake3(block).hexdigest(), size=len(block), why=why)
+        if b'"outdated"' in answer:
+            client.ask("PUT", "/v1/highest-signed", '{"height": 0}')
         return status, sent
 
     def settle(self, height: int, tries: list[bytes], dice: random.Random) -> None:

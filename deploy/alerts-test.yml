@@ -54,6 +54,19 @@ tests:
             exp_annotations: { summary: "b sees no block get its 201" }
       - { eval_time: 21m, alertname: RhizomeNoConfirmations, exp_alerts: [] }
 
+  # a comes back with an empty disk at minute 10, and gets the word at minute 20.
+  - interval: 1m
+    input_series:
+      - { series: 'rhizome_outdated{instance="a"}', values: "0x9 1x9 0x10" }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: RhizomeOutdated, exp_alerts: [] }
+      - eval_time: 10m
+        alertname: RhizomeOutdated
+        exp_alerts:
+          - exp_labels: { instance: a, severity: critical }
+            exp_annotations: { summary: "a has lost its disk or has a twin, and signs nothing until PUT /v1/highest-signed" }
+      - { eval_time: 20m, alertname: RhizomeOutdated, exp_alerts: [] }
+
   # Of a's seven witnesses one fails every ten minutes. b's two can spare none, and both are up.
   - interval: 1m
     input_series:

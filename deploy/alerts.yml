@@ -39,6 +39,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} sees no block get its 201"
 
+      - alert: RhizomeOutdated
+        expr: rhizome_outdated == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has lost its disk or has a twin, and signs nothing until PUT /v1/highest-signed"
+
       - alert: RhizomeQuorumAtRisk
         # Over half of the weight that a quorum can spare is absent.
         expr: >-

@@ -115,6 +115,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Asking for names](inquiries.md) | current | |
 | [A pin's tallies](tallies.md) | current | |
 | [Keepers by stake](keepers-by-stake.md) | current | |
+| [Numbered starts](numbered-starts.md) | current | |
 | [A remote signer](signer.md) | current | |
 
 ## How does a node run?

@@ -21,10 +21,7 @@ These are the open and partly fixed bugs, worst first.
 
 | What you see | What to do |
 |---|---|
-| In a roster of three, [two processes with one key can both get a 201](b23-twins-both-get-201.md) for one height. | Start a standby only once the first process is certainly gone, or have four witnesses. |
-| After a broken stream and a lost disk, [a producer can sign against its own beginning](b15-wiped-producer-contradicts-its-stream.md). Readers get `withdrawn`, and others may keep evidence. | Begin the second try with all that you sent, or skip the height. |
 | If a block's write fails while a later `PUT` is open, [the failed height gets 409](b53-later-block-closes-a-failed-height.md) when you try again. | Put a block only once the one before has its answer. |
-| After a producer has lost its disk, [a height that had no 201 can get a second block](p01-unconfirmed-height-signed-again.md). At most one is confirmed, and nodes say `disputed`. | Put the same bytes until you have a 201 or a 409. |
 | A producer that has no record of a 201 [answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) after a refounding, or a handover that shut the height. | Fetch the block by hash before you believe a 409. |
 | Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
 | [A client that is given only an address believes whoever listens there](tk3b-client-without-a-token-believes-a-stranger.md), even its 201. | Give clients `--config` or the token's file. |

@@ -7,7 +7,7 @@ use rhizome_mesh::{BlockName, Conflict, CutOff, PublicKey};
 
 use super::disk::is_full;
 use super::group_commit::Staged;
-use super::record::Fact;
+use super::record::{Fact, Start};
 use super::{Condition, Store, blocks};
 
 /// Records that become durable in order, and share a sync.
@@ -69,6 +69,10 @@ impl Changes<'_> {
 
     pub fn confirmed(&mut self, name: BlockName) {
         self.staged.ledger().confirmation(name).into_iter().for_each(|fact| self.staged.push(fact));
+    }
+
+    pub fn start(&mut self, start: Start) {
+        self.staged.push(Fact::Started(start));
     }
 
     pub fn cut_off(&mut self, cut_off: &CutOff) {

@@ -13,7 +13,7 @@ use rhizome_mesh::{
 use tracing::error;
 
 use self::documents::Documents;
-use super::record::{Fact, Header, Record, Segment};
+use super::record::{Fact, Header, Record, Segment, Start};
 use crate::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 
 /// At a block every two seconds, an hour of a relay's log and 40 minutes of a producer's.
@@ -82,6 +82,10 @@ pub struct Ledger {
     highest: BTreeMap<PublicKey, u64>,
     /// The height and the record of the lowest delivery. It stays in force too, to refute a higher `first_height`.
     lowest: Option<(u64, u64)>,
+    /// The same for the highest [`Fact::Signed`]. A block that was fetched does not show who signed it on which disk.
+    highest_signed: Option<(u64, u64)>,
+    /// The newest [`Fact::Started`], and its record.
+    start: Option<(Start, u64)>,
 }
 
 /// The ledger of an empty disk that exists only in memory.
@@ -112,6 +116,8 @@ impl Ledger {
             documents: Documents::default(),
             highest: BTreeMap::new(),
             lowest: None,
+            highest_signed: None,
+            start: None,
             early_gaps: BTreeMap::new(),
         };
         let newest = records.last().map_or(0, |record| record.index);
@@ -309,7 +315,11 @@ impl Ledger {
                 self.inherited.retain(|name, _| name.height.0 > *height)
             }
             Fact::Confirmed(name) => drop(self.confirmed.insert(*name, record.index)),
-            Fact::Signed(header) => drop(self.signed.insert(header.height, record.index)),
+            Fact::Signed(header) => {
+                self.signed.insert(header.height, record.index);
+                self.highest_signed = self.highest_signed.max(Some((header.height, record.index)));
+            }
+            Fact::Started(start) => self.start = Some((*start, record.index)),
             Fact::CutOff(cut_off) => drop(self.cut_offs.insert(cut_off.key, record.index)),
             Fact::Lifted { key } => drop(self.cut_offs.remove(key)),
             &Fact::Gap { from, to } => drop(self.early_gaps.insert((from, to), record.index)),
@@ -356,7 +366,13 @@ impl Ledger {
                     }
                     Fact::Inherited(header) => self.inherited.get(&header.name()),
                     Fact::Confirmed(name) => self.confirmed.get(name),
+                    Fact::Signed(header)
+                        if self.highest_signed == Some((header.height, *index)) =>
+                    {
+                        Some(index)
+                    }
                     Fact::Signed(header) => self.signed.get(&header.height),
+                    Fact::Started(_) => self.start.as_ref().map(|(_, index)| index),
                     Fact::CutOff(cut_off) => self.cut_offs.get(&cut_off.key),
                     &Fact::Gap { from, to } => self.early_gaps.get(&(from, to)),
                     Fact::Retired => Some(index).filter(|_| !self.retired.is_empty()),
@@ -419,6 +435,8 @@ impl Ledger {
             + self.conflicts.names().len() * conflicts::RECORDS as usize
             + self.highest.len()
             + usize::from(self.lowest.is_some())
+            + usize::from(self.highest_signed.is_some())
+            + usize::from(self.start.is_some())
     }
 
     /// How many records the log has ever had.
@@ -507,6 +525,23 @@ impl Ledger {
     /// The highest of a producer's blocks that this log has ever delivered, even if it has been pruned.
     pub fn highest(&self, producer: &PublicKey) -> Option<&Header> {
         self.header(self.highest.get(producer)?)
+    }
+
+    /// What the log says of the starts and the signatures of its node, whose key is `own`.
+    pub fn start(&self, own: &PublicKey) -> Start {
+        let Some((start, index)) = self.start else {
+            // A log of format 9 or earlier forgets which blocks it has signed.
+            let headers = self.records.keys().filter_map(|index| self.header(index));
+            let own = headers.filter(|header| header.producer().as_ref() == Some(own));
+            let signed = own.map(|header| header.height).fold(self.floor(), u64::max);
+            return Start { signed, ..Start::default() };
+        };
+        let has_lost = self.records.range(index..).any(|(_, record)| record.fact == Fact::Lost);
+        Start {
+            signed: start.signed.max(self.highest_signed.map_or(0, |(height, _)| height)),
+            is_outdated: start.is_outdated || has_lost,
+            ..start
+        }
     }
 
     /// The lowest height at which the records that are kept have a block, even if it has been pruned.

@@ -15,6 +15,7 @@
 //! bulletins                           what the keepers have last signed of the position
 //! skips                               which skipped heights are proven to have no block
 //! epoch                               the witnesses in office, as this node knows them
+//! claims                              the newest start of each producer
 //! segments                            what was signed of blocks whose streams have not ended
 //! roster, roster.mirror               the last roster that a client gave
 //! ```
@@ -35,6 +36,7 @@
 mod abandoned;
 mod blocks;
 mod changes;
+mod claims;
 mod disk;
 mod disowned;
 mod entry;
@@ -78,6 +80,7 @@ use tokio::sync::watch;
 use tracing::{error, warn};
 
 use self::blocks::{Draft, Drafts};
+pub use self::claims::MAX_CLAIMS_LEN;
 use self::disk::NEW;
 pub use self::disk::{Directory, Disk, Writable, Written};
 pub use self::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
@@ -91,7 +94,7 @@ use self::newest::Newest;
 pub use self::outline::Outline;
 pub use self::reading::{Condition, ReadError};
 use self::record::Record;
-pub use self::record::{Fact, Header, Label, Segment};
+pub use self::record::{Fact, Header, Label, Segment, Start};
 use self::reserve::Reserve;
 use self::segments::Segments;
 

@@ -39,6 +39,20 @@ pub struct Segment {
     pub signed: Bytes,
 }
 
+/// A producer's newest start, by which it can tell that another disk has been used with its key since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Start {
+    /// The start's claim: a number, and the nonce of the process that chose it.
+    pub number: u64,
+    pub nonce: [u8; 16],
+    /// Headers up to this height may have been signed on this disk.
+    pub signed: u64,
+    /// The operator has said that heights up to this one may have been signed elsewhere.
+    pub word: u64,
+    /// The key may have signed something that neither of those covers.
+    pub is_outdated: bool,
+}
+
 /// Something that must not be forgotten.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fact {
@@ -75,6 +89,8 @@ pub enum Fact {
     },
     /// This node signed the header, so it may never sign another for the height.
     Signed(Header),
+    /// It replaces the one before.
+    Started(Start),
     /// No height up to this one is kept, or ever delivered again.
     Pruned {
         height: u64,
@@ -197,6 +213,14 @@ impl Record {
                 slot.put_u64_le(*height);
             }
             Fact::Retired => slot.put_u8(13),
+            Fact::Started(start) => {
+                slot.put_u8(24);
+                slot.put_u64_le(start.number);
+                slot.put_slice(&start.nonce);
+                slot.put_u64_le(start.signed);
+                slot.put_u64_le(start.word);
+                slot.put_u8(start.is_outdated.into());
+            }
             Fact::CutOff(CutOff { key, reason, bad_pieces }) => {
                 slot.put_u8(4);
                 slot.put_slice(&key.0);
@@ -246,6 +270,13 @@ impl Record {
             },
             12 => Fact::Promoted(header(body)?),
             13 => Fact::Retired,
+            24 => Fact::Started(Start {
+                number: number(body)?,
+                nonce: body.split_off(..16)?.try_into().ok()?,
+                signed: number(body)?,
+                word: number(body)?,
+                is_outdated: body.try_get_u8().ok()? != 0,
+            }),
             14 => Fact::Inherited(header(body)?),
             15 => Fact::Disinherited { height: number(body)? },
             16 => Fact::Confirmed(BlockName {

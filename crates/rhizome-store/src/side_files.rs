@@ -113,7 +113,7 @@ impl Store {
         self.record_write(name, self.disk.open(name).and_then(|file| file.write_at(0, bytes)))
     }
 
-    fn replace_durably(&self, name: &'static str, bytes: &[u8]) -> io::Result<()> {
+    pub(super) fn replace_durably(&self, name: &'static str, bytes: &[u8]) -> io::Result<()> {
         let replaced = self.disk.replace(name, bytes);
         self.record_write(name, replaced.and_then(|()| self.disk.sync_dir("")))
     }

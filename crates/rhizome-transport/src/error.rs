@@ -75,7 +75,7 @@ pub enum NotReady {
     Roster(String),
 }
 
-/// Why a block was not published. `Leap`, `NotReady`, `Unconfirmed`, `Disk` and `InDoubt` come only from a
+/// Why a block was not published. `Leap`, `NotReady`, `Outdated`, `Unconfirmed`, `Disk` and `InDoubt` come only from a
 /// [`Host`](crate::Host) that keeps what it has signed, such as a node's.
 #[derive(Debug, thiserror::Error)]
 pub enum PublishError {
@@ -117,6 +117,12 @@ pub enum PublishError {
     /// The node cannot yet rule out that the height was signed before.
     #[error("not ready to sign: {0}")]
     NotReady(NotReady),
+    /// The node has proof that its key has been used on another disk, or its own has lost some of what it signed. It
+    /// signs nothing until it is told the highest height that the key has signed.
+    #[error(
+        "this node's key may have signed blocks that its data directory does not show, as after a lost disk, a restored backup or a second process; stop any other process that has the key, then give the highest height that any was asked to sign: PUT /v1/highest-signed with {{\"height\": N}}"
+    )]
+    Outdated,
     /// Too many blocks are on their way out.
     #[error("too many blocks are being published; try again shortly")]
     Busy,

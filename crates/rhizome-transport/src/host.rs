@@ -33,6 +33,8 @@ pub struct Holdings {
     pub unconfirmed: usize,
     /// Since when there have been such blocks, and none has been confirmed.
     pub unconfirmed_since: Option<Time>,
+    /// The next block would get [`PublishError::Outdated`].
+    pub outdated: bool,
 }
 
 /// Keeps a transport's blocks, and has the last word on what is signed.

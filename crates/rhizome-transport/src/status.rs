@@ -113,6 +113,9 @@ pub struct Status {
     /// With no `epoch`: how many blocks of its window, below the newest 64, the node has yet to fetch.
     #[serde(default)]
     pub older_blocks_lacked: usize,
+    /// This producer [signs nothing](crate::PublishError::Outdated) until it is told what its key has signed.
+    #[serde(default)]
+    pub outdated: bool,
 }
 
 /// Where the roster says that a witness is.
@@ -170,6 +173,7 @@ impl Status {
             file_errors,
             unconfirmed,
             unconfirmed_since,
+            outdated,
             ..
         } = driver.host.holdings();
         let epoch = driver.mesh.epoch_status();
@@ -221,6 +225,7 @@ impl Status {
             unconfirmed_s: unconfirmed_since.map_or(0, seconds_since),
             awaits_handover: driver.mesh.awaits_handover(),
             older_blocks_lacked: driver.mesh.older_blocks_lacked(),
+            outdated,
         }
     }
 }

@@ -59,7 +59,12 @@ pub fn run_live(
     udp.set_send_buffer_size((&socket).into(), SOCKET_BUFFER)?;
     let mut live = Live {
         peer: peer.map_err(io::Error::other)?,
-        chain: Chain::new(&node.for_transport().for_mesh(), rand::random()),
+        chain: Chain::new(
+            &node.for_transport().for_mesh(),
+            rand::random(),
+            &Ledger::default(),
+            &[],
+        ),
         socket,
         udp,
         start: Instant::now(),
@@ -171,6 +176,9 @@ impl Live {
                 }
                 _ => {}
             }
+        }
+        while let Some(save) = self.chain.poll_save(now) {
+            self.chain.handle_saved(now, &mut self.peer, &Ledger::default(), (save, true));
         }
     }
 

@@ -115,6 +115,10 @@ impl Api {
                         (Outcome::Refused, retry_after(&response).or(soon))
                     }
                     Ok(body) if body.contains("\"not_ready\"") => (Outcome::Refused, soon),
+                    Ok(body) if body.contains("\"outdated\"") => {
+                        self.give_word();
+                        (Outcome::Refused, soon)
+                    }
                     _ => (Outcome::Unknown, soon),
                 },
                 400..500 => (Outcome::Refused, None),
@@ -125,6 +129,12 @@ impl Api {
             }
             Err(_) => (Outcome::Unknown, soon),
         }
+    }
+
+    /// Lets a producer that has lost its disk sign again. Each height always gets the same bytes, so none need be barred.
+    fn give_word(&self) {
+        self.put("/v1/highest-signed", PATIENCE, |request| request.send(&br#"{"height": 0}"#[..]))
+            .ok();
     }
 
     /// Gives the node the position, if it is there to take it.

@@ -57,6 +57,13 @@ impl Client {
         !self.to_do.is_empty() || self.signing.is_some() || !self.confirming.is_empty()
     }
 
+    /// The height for `PUT /v1/highest-signed`. The client keeps its bytes, so it stays below the blocks that it will put again.
+    pub fn word(&self) -> u64 {
+        let calls = self.confirming.values().chain(&self.signing).map(|call| call.block.height);
+        let open = calls.chain(self.to_do.keys().copied()).min().unwrap_or(u64::MAX);
+        self.saved.iter().copied().filter(|&height| height < open).max().unwrap_or(0)
+    }
+
     /// When the next call begins.
     pub fn due(&self) -> Time {
         let next = self.to_do.values().next().filter(|_| self.signing.is_none());
@@ -131,12 +138,12 @@ impl Client {
 
     /// The node would not take the block.
     pub fn refused(&mut self, now: Time, error: PublishError) {
-        use PublishError::{Busy, NotReady};
+        use PublishError::{Busy, NotReady, Outdated};
         if let Some(call) = self.signing.take() {
             // Like the real client, it pauses only before it repeats a call.
             let pause = match error {
                 Busy => Some(RETRY_AFTER),
-                NotReady(_) => Some(PUBLISH_RETRY),
+                NotReady(_) | Outdated => Some(PUBLISH_RETRY),
                 _ => None,
             };
             self.not_before = now + pause.unwrap_or_default();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 use rhizome_link::Time;
-use rhizome_node::sans_io::{CHECK_A_BLOCK_EVERY, Request, Write};
+use rhizome_node::sans_io::{CHECK_A_BLOCK_EVERY, Request, Save, Write};
 
 use super::costs::{self, SYNC};
 use super::store::Store;
@@ -102,10 +102,11 @@ impl Disk {
                 self.unlogged.insert(synced, request);
             }
             // The file is synced first. Its name then takes a sync as a record does.
-            Write::Epoch(_) | Write::SetAside { .. } | Write::Abandon { .. } => {
-                self.unlogged.insert(now + self.sync, request)
-            }
-            Write::Note(_) => self.unlogged.insert(now, request),
+            Write::Epoch(_)
+            | Write::Chain(Save::Claims(_))
+            | Write::SetAside { .. }
+            | Write::Abandon { .. } => self.unlogged.insert(now + self.sync, request),
+            Write::Note(_) | Write::Chain(Save::Start(_)) => self.unlogged.insert(now, request),
             Write::Neighbours(_)
             | Write::Rates(_)
             | Write::Released(_)

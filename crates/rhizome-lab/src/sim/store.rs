@@ -9,7 +9,9 @@ use rhizome_mesh::{
     Block, BlockName, CutOff, Origin, PublicKey, Rates, Recovered, SignedHeader, Span,
 };
 use rhizome_node::Entry;
-use rhizome_node::sans_io::{self as node, Found, Header, Ledger, Note, Request, Segment, Write};
+use rhizome_node::sans_io::{
+    self as node, Found, Header, Ledger, Note, Request, Save, Segment, Write,
+};
 
 use super::LabBackend;
 use super::world::World;
@@ -40,6 +42,7 @@ pub(super) struct Store {
     bulletins: Bytes,
     skips: Bytes,
     epoch: Bytes,
+    pub claims: Bytes,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,6 +62,7 @@ pub(super) enum Report {
     RivalStored { name: BlockName, stored: bool },
     Inherited { header: SignedHeader, stored: bool },
     EpochSaved,
+    ChainSaved(Save),
     SetAside(BlockName),
     Loaded { name: BlockName, block: Option<Block> },
 }
@@ -84,6 +88,7 @@ impl Store {
             bulletins: Bytes::new(),
             skips: Bytes::new(),
             epoch: Bytes::new(),
+            claims: Bytes::new(),
         }
     }
 
@@ -257,6 +262,13 @@ impl Store {
             Write::Epoch(bytes) => {
                 self.epoch = bytes;
                 return Some(Report::EpochSaved);
+            }
+            Write::Chain(save) => {
+                match &save {
+                    Save::Start(start) => self.append(node::Fact::Started(*start)),
+                    Save::Claims(bytes) => self.claims = bytes.clone(),
+                }
+                return Some(Report::ChainSaved(save));
             }
             Write::SetAside { name, .. } => {
                 self.read(name)?;

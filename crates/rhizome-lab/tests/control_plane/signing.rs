@@ -99,9 +99,7 @@ fn one_of_several_producers_signs_nothing_once_it_has_been_cut_off_for_5_s() {
 }
 
 /// Node 3 is a standby with the producer's key and an empty disk.
-/// Open: see `journal/bugs/b23-twins-both-get-201.md`.
 #[test]
-#[should_panic = "both twins have confirmed a block"]
 fn two_processes_with_one_key_confirm_at_most_one_block_for_a_height() {
     let mut all = members(3, 1);
     all[0].address = [0, 3].map(|node| pin(node).address.to_string()).join(",").parse().unwrap();
@@ -113,6 +111,8 @@ fn two_processes_with_one_key_confirm_at_most_one_block_for_a_height() {
     cut_off(&mut net, [0]);
     net.start(3);
     net.run(30_000);
+    net.vouch(3, 1);
+    assert!(net.run_until(5000, |net| net.is_ready(3)));
     assert_eq!(put(&mut net, 3, 2), Ok(()));
     cut_off(&mut net, [0, 1]);
     net.run(15_000);

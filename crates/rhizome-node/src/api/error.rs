@@ -94,6 +94,7 @@ impl From<PublishError> for Refusal {
                 refusal(StatusCode::PAYLOAD_TOO_LARGE, "too_large").with("max", *max)
             }
             PublishError::NotReady(_) => refusal(StatusCode::SERVICE_UNAVAILABLE, "not_ready"),
+            PublishError::Outdated => refusal(StatusCode::SERVICE_UNAVAILABLE, "outdated"),
             PublishError::Busy => refusal(StatusCode::SERVICE_UNAVAILABLE, "busy"),
             PublishError::Unconfirmed { copies, needed } => {
                 refusal(StatusCode::SERVICE_UNAVAILABLE, "unconfirmed")

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rhizome_mesh::{Backend, Height, Mesh, Message, PublicKey, Time};
 
+use super::claims::Claims;
 use super::wire::{MAX_NAMES, Said};
 use super::witnesses::office_of;
 
@@ -68,7 +69,13 @@ impl Askers {
     }
 
     /// Sends the receipts for a block that the disk has synced. Its producer need not have asked, if it is a neighbour.
-    pub fn handle_stored<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>, height: Height) {
+    pub fn handle_stored<B: Backend>(
+        &mut self,
+        now: Time,
+        mesh: &mut Mesh<B>,
+        claims: &Claims,
+        height: Height,
+    ) {
         let Some(header) = mesh.header(height).filter(|header| mesh.holds(header.name())) else {
             return;
         };
@@ -82,12 +89,12 @@ impl Askers {
         for asker in self.by_key.values_mut() {
             asker.due.extend(asker.awaited.remove_entry(&height));
         }
-        self.send(now, mesh);
+        self.send(now, mesh, claims);
     }
 
-    pub fn handle_timeout<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>) {
+    pub fn handle_timeout<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>, claims: &Claims) {
         if self.poll_timeout() <= now {
-            self.send(now, mesh);
+            self.send(now, mesh, claims);
         }
     }
 
@@ -96,7 +103,7 @@ impl Askers {
     }
 
     /// Sends one copy of the receipts that are due.
-    fn send<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>) {
+    fn send<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>, claims: &Claims) {
         self.copy_at = None;
         for (key, asker) in self.by_key.iter_mut().filter(|(_, asker)| !asker.due.is_empty()) {
             let is_linked = is_neighbour(now, mesh, key);
@@ -116,7 +123,8 @@ impl Askers {
                 self.copy_at = Some(now + COPY_EVERY);
             }
             if !names.is_empty() {
-                let receipts = Said::Receipts(office_of(mesh), names).to_vec();
+                let receipts =
+                    Said::Receipts(office_of(mesh), claims.of(key).claim.number, names).to_vec();
                 match request {
                     Some((request, _)) => mesh.reply(now, &request, &receipts),
                     None => mesh.send_message(now, key, &receipts),

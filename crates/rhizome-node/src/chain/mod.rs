@@ -11,13 +11,17 @@
 //!
 //! A producer signs nothing that would push an [`unconfirmed`] block out of the window.
 //!
-//! A block that was never confirmed can be forgotten with the disk, if it has reached no witness that
-//! answers. Its height may then be signed again. `docs/guarantees.md` says why no rule can prevent that.
+//! No witness need know of a block that was never confirmed. So a producer also numbers its [`starts`], and signs nothing
+//! on a disk that the witnesses' [`claims`] show to be outdated.
 
 mod askers;
+mod claim;
+mod claims;
+mod pages;
 mod prospects;
 mod recall;
 mod receipts;
+mod starts;
 mod unconfirmed;
 mod wire;
 mod witnesses;
@@ -25,10 +29,14 @@ mod witnesses;
 use std::collections::VecDeque;
 use std::ops::Deref;
 
+use bytes::Bytes;
 use rhizome_mesh::wire::Digest;
-use rhizome_mesh::{Backend, BlockName, Config, Height, Mesh, Message, PublicKey, Time};
+use rhizome_mesh::{Backend, BlockName, Config, Height, Member, Mesh, Message, PublicKey, Time};
 
 use self::askers::Askers;
+use self::claim::SignedClaim;
+use self::claims::Claims;
+use self::pages::Pages;
 use self::recall::Recall;
 pub use self::receipts::Confirmation;
 use self::receipts::{Call, Receipts};
@@ -36,7 +44,7 @@ use self::unconfirmed::Unconfirmed;
 use self::wire::{CLOSED, DECLINED, History, MAX_RUNS, Nonce, Said};
 pub(crate) use self::witnesses::cannot_reach_its_witnesses;
 use self::witnesses::{Witnesses, office_of};
-use crate::store::Ledger;
+use crate::store::{Ledger, Start};
 use crate::{NotReady, PublishError};
 
 /// What a witness answers from. No method may wait for the disk.
@@ -59,10 +67,21 @@ impl Records for Ledger {
     }
 }
 
+/// What a [`Chain`] needs on the disk.
+#[derive(Clone, Debug)]
+pub enum Save {
+    /// A record for the log. It must not be overtaken by a block that is signed later.
+    Start(Start),
+    /// The bytes to give [`Chain::new`] after a restart.
+    Claims(Bytes),
+}
+
 /// One process's part as a producer, if it is one, and as a witness.
 pub struct Chain {
     witnesses: Witnesses,
     recall: Recall,
+    claims: Claims,
+    pages: Pages,
     /// The waits that clients have begun.
     receipts: Receipts,
     /// The waits for the `unconfirmed` blocks for which no client waits.
@@ -74,11 +93,13 @@ pub struct Chain {
 }
 
 impl Chain {
-    /// `nonce` must be new at every start.
-    pub fn new(config: &Config, nonce: Nonce) -> Chain {
-        let (witnesses, recall) = (Witnesses::unknown(config), Recall::new(nonce));
+    /// `nonce` must be new at every start. `claims` are the bytes of the last [`Save::Claims`] that the disk has.
+    pub fn new(config: &Config, nonce: Nonce, ledger: &Ledger, claims: &[u8]) -> Chain {
+        let recall = Recall::new(nonce, ledger.start(&config.identity.key()));
+        let (claims, pages) = (Claims::recover(claims), Pages::new(nonce));
+        let witnesses = Witnesses::unknown(config);
         let (receipts, unattended, unconfirmed, ended, confirmed, askers) = Default::default();
-        Chain { witnesses, recall, receipts, unattended, unconfirmed, ended, confirmed, askers }
+        Chain { witnesses, recall, claims, pages, receipts, unattended, unconfirmed, ended, confirmed, askers }
     }
 
     /// How many of the blocks that this node has signed are not confirmed, and may yet be.
@@ -91,11 +112,46 @@ impl Chain {
         self.recall.readiness(&self.witnesses)
     }
 
-    /// Takes the operator's word, in place of the witnesses', that this node's key has signed nothing
-    /// above a height.
+    /// Whether this producer's next block would get [`PublishError::Outdated`].
+    pub fn is_outdated<B: Backend>(&self, mesh: &Mesh<B>) -> bool {
+        if !self.recall.starts.is_outdated() || self.readiness().is_err() {
+            return false;
+        }
+        own_entry(mesh).is_some_and(|me| {
+            let next = mesh.step_from(Height::MAX).plus(1).0.max(*me.term().start());
+            me.producer && me.term().contains(&next) && me.signer_at(next).is_none()
+        })
+    }
+
+    /// Takes the operator's word that this node's key has signed nothing above a height, and that no other
+    /// process signs with it.
     pub fn vouch<B: Backend>(&mut self, mesh: &mut Mesh<B>, highest: Height) {
+        self.follow_roster(mesh);
         mesh.recall_height(highest);
-        self.recall.vouch(highest);
+        self.recall.vouch(highest, &self.witnesses);
+    }
+
+    /// The next thing for the disk to sync. The host answers each with [`handle_saved`](Self::handle_saved).
+    pub fn poll_save(&mut self, now: Time) -> Option<Save> {
+        let start = self.recall.starts.poll_save(now).map(Save::Start);
+        start.or_else(|| self.claims.poll_save(now).map(Save::Claims))
+    }
+
+    /// The disk has synced something, or has failed to. What failed comes again.
+    pub fn handle_saved<B: Backend>(
+        &mut self,
+        now: Time,
+        mesh: &mut Mesh<B>,
+        records: &impl Records,
+        (save, saved): (Save, bool),
+    ) {
+        match save {
+            Save::Start(start) => self.recall.handle_saved(now, start, saved),
+            Save::Claims(_) => {
+                self.claims.handle_saved(now, saved);
+                self.send_histories(now, mesh, records);
+            }
+        }
     }
 
     /// Checks a height for which the mesh knows no header.
@@ -122,9 +178,12 @@ impl Chain {
             // These may be the bytes of the block that is on its way.
             mesh.has_heard_of(height).map_err(|reason| PublishError::NotReady(reason.into()))?;
             Err(PublishError::TooOld)
+        } else if self.recall.starts.is_outdated() && !has_signer(mesh, height) {
+            Err(PublishError::Outdated)
         } else if !self.witnesses.is_off && self.unconfirmed.forbids(now, mesh, height) {
             Err(PublishError::Busy)
         } else {
+            self.recall.starts.handle_signing(height);
             Ok(())
         }
     }
@@ -175,7 +234,7 @@ impl Chain {
         self.follow_roster(mesh);
         self.receipts.end_if_over(now, mesh, &self.witnesses, height);
         self.end_waits(now, mesh);
-        self.askers.handle_stored(now, mesh, height);
+        self.askers.handle_stored(now, mesh, &self.claims, height);
     }
 
     /// Ends the wait for a block whose copy here is damaged. Others can get it only if the client
@@ -197,7 +256,8 @@ impl Chain {
         self.follow_roster(mesh);
         let (from, witnesses) = (message.from, &self.witnesses);
         match Said::parse(&message.bytes) {
-            Some(Said::Receipts(office, names)) => {
+            Some(Said::Receipts(office, number, names)) => {
+                self.look_for_twin(mesh, (from, number), &names);
                 self.handle_receipts(now, mesh, (from, office), names)
             }
             Some(Said::History(nonce, history)) => {
@@ -222,21 +282,21 @@ impl Chain {
                     self.askers.handle_request(now, message, &later, !receipts.is_empty());
                 }
                 if !receipts.is_empty() {
-                    mesh.reply(now, message, &Said::Receipts(office_of(mesh), receipts).to_vec());
+                    let number = self.claims.of(&from).claim.number;
+                    mesh.reply(
+                        now,
+                        message,
+                        &Said::Receipts(office_of(mesh), number, receipts).to_vec(),
+                    );
                 }
             }
-            Some(Said::HistoryRequest(nonce, _)) => {
-                let ledger = &*records.ledger();
-                let header = ledger.highest(&from).map_or(&[][..], |header| &header.signed);
-                let runs = mesh.unusable_heights(MAX_RUNS).into_iter();
-                let history = History {
-                    office: office_of(mesh),
-                    floor: ledger.floor(),
-                    runs: runs.map(|run| run.start().0..=run.end().0).collect(),
-                    header,
-                };
-                mesh.reply(now, message, &Said::History(nonce, history).to_vec());
+            Some(Said::HistoryRequest(nonce, _, claim)) => {
+                self.claims.insert::<B>(now, mesh.config(), (from, claim));
+                self.claims.handle_question(now, message, nonce);
+                self.send_histories(now, mesh, records);
             }
+            Some(Said::Page(digest, page)) => self.handle_page(now, mesh, message, (digest, page)),
+            Some(Said::PageRead(digest)) => self.pages.handle_digest(&from, digest),
             None => {}
         }
     }
@@ -244,25 +304,89 @@ impl Chain {
     /// Asks again what has not been answered, and ends the waits that are over.
     pub fn handle_timeout<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>) {
         self.follow_roster(mesh);
-        self.recall.handle_timeout(now, mesh, &self.witnesses);
+        self.recall.handle_timeout(now, mesh, &self.witnesses, &mut self.claims);
         mesh.set_recalling(self.readiness().is_err());
         self.receipts.handle_timeout(now, mesh, &self.witnesses);
         self.end_waits(now, mesh);
         self.review_unconfirmed(now, mesh);
-        self.askers.handle_timeout(now, mesh);
+        self.askers.handle_timeout(now, mesh, &self.claims);
+        self.pages.review(now, mesh, &self.claims);
     }
 
     /// When [`handle_timeout`](Self::handle_timeout) is next needed.
     pub fn poll_timeout(&self) -> Time {
         self.recall
             .poll_timeout(&self.witnesses)
+            .min(self.recall.starts.poll_timeout())
+            .min(self.claims.poll_timeout())
             .min(self.receipts.poll_timeout())
             .min(self.askers.poll_timeout())
     }
 
-    /// The message that says that its sender has this block synced, and is in office in this epoch.
+    /// The message that says that its sender has this block synced, is in office in this epoch, and has no claim.
     pub fn receipt(office: Digest, name: BlockName) -> Vec<u8> {
-        Said::Receipts(office, vec![name]).to_vec()
+        Said::Receipts(office, 0, vec![name]).to_vec()
+    }
+
+    /// Answers the producers whose claims are synced.
+    fn send_histories<B: Backend>(
+        &mut self,
+        now: Time,
+        mesh: &mut Mesh<B>,
+        records: &impl Records,
+    ) {
+        for (question, nonce) in self.claims.take_answerable() {
+            let ledger = &*records.ledger();
+            let runs = mesh.unusable_heights(MAX_RUNS).into_iter();
+            let history = History {
+                office: office_of(mesh),
+                claim: self.claims.of(&question.from),
+                floor: ledger.floor(),
+                runs: runs.map(|run| run.start().0..=run.end().0).collect(),
+                header: ledger.highest(&question.from).map_or(&[][..], |header| &header.signed),
+            };
+            mesh.reply(now, &question, &Said::History(nonce, history).to_vec());
+        }
+    }
+
+    fn handle_page<B: Backend>(
+        &mut self,
+        now: Time,
+        mesh: &mut Mesh<B>,
+        message: &Message,
+        (digest, page): (Digest, Vec<(PublicKey, SignedClaim)>),
+    ) {
+        if !self.pages.allow_page(now, &self.claims, message.from) {
+            return;
+        }
+        let config = mesh.config();
+        for (key, claim) in page {
+            if !self.claims.insert::<B>(now, config, (key, claim)) {
+                return;
+            } else if key == config.identity.key() && !self.witnesses.is_off {
+                self.recall.handle_claim::<B>(config, &claim);
+            }
+        }
+        self.pages.handle_digest(&message.from, digest);
+        let digest = self.pages.digest(&self.claims, mesh.roster());
+        mesh.reply(now, message, &Said::PageRead(digest).to_vec());
+    }
+
+    /// A witness that has another claim than this process's may also give receipts to a twin. Of three equals, this
+    /// process then needs both others.
+    fn look_for_twin<B: Backend>(
+        &mut self,
+        mesh: &Mesh<B>,
+        (from, number): (PublicKey, u64),
+        names: &[BlockName],
+    ) {
+        let starts = &self.recall.starts;
+        if self.witnesses.contains(&from) && !(starts.may_sign() && number == starts.number()) {
+            for name in names.iter().filter(|name| !has_signer(mesh, name.height)) {
+                self.receipts.handle_twin(name.height);
+                self.unattended.handle_twin(name.height);
+            }
+        }
     }
 
     fn handle_receipts<B: Backend>(
@@ -332,4 +456,14 @@ impl Chain {
             }
         }
     }
+}
+
+fn own_entry<B: Backend>(mesh: &Mesh<B>) -> Option<&Member> {
+    let Config { roster, identity, .. } = mesh.config();
+    Some(roster.member(roster.find(&identity.key())?))
+}
+
+/// Whether a remote signer guards this node's height by a record of its own.
+fn has_signer<B: Backend>(mesh: &Mesh<B>, height: Height) -> bool {
+    own_entry(mesh).is_some_and(|me| me.signer_at(height.0).is_some())
 }

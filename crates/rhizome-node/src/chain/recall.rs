@@ -3,37 +3,45 @@
 //! This is the read phase of a quorum register. Of a quorum in office, over a third of the weight have stored each
 //! confirmed block or closed its height. So the highest header that they show is at or above every confirmed height
 //! that is still open. A header proves itself, so a liar can only hide one.
+//!
+//! The same questions and answers carry the rounds of [`starts`](super::starts), which guard the unconfirmed heights.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use rhizome_mesh::time::{ASK_AGAIN_AFTER, LISTEN_FOR};
-use rhizome_mesh::{Backend, Height, Mesh, PublicKey, SignedHeader, Time};
+use rhizome_mesh::{Backend, Config, Height, Mesh, PublicKey, SignedHeader, Time};
 use tracing::info;
 
+use super::claim::SignedClaim;
+use super::claims::Claims;
+use super::starts::Starts;
 use super::wire::{History, Nonce, Said};
 use super::witnesses::{Witnesses, office_of};
 use crate::NotReady;
+use crate::store::Start;
 
 pub(super) struct Recall {
     nonce: Nonce,
+    pub starts: Starts,
     /// The witnesses that have answered in office, each with the heights at which it takes no further block.
     answers: BTreeMap<PublicKey, Vec<RangeInclusive<u64>>>,
     /// This node is a witness in office itself.
     has_a_say: bool,
     /// When the first answer came, or this node found that its own weight needs none.
     listening_since: Time,
-    /// This node may have signed every height up to this one before its start.
+    /// The highest header of this node's that a witness has shown.
     highest: Height,
-    /// It has signed no other that was confirmed.
+    /// It has signed no higher one that was confirmed.
     is_over: bool,
     ask_at: Time,
 }
 
 impl Recall {
-    pub fn new(nonce: Nonce) -> Recall {
+    pub fn new(nonce: Nonce, saved: Start) -> Recall {
         Recall {
             nonce,
+            starts: Starts::new(nonce, saved),
             answers: BTreeMap::new(),
             has_a_say: false,
             listening_since: Time::MAX,
@@ -43,12 +51,12 @@ impl Recall {
         }
     }
 
-    /// Whether this node knows which heights it may sign.
+    /// Whether this node knows which heights it may sign, or that it is outdated.
     pub fn readiness(&self, witnesses: &Witnesses) -> Result<(), NotReady> {
-        if !self.is_asking(witnesses) {
+        if !self.is_asking(witnesses) || self.starts.may_sign() {
             return Ok(());
         }
-        let has_answered = |witness: &PublicKey| self.answers.contains_key(witness);
+        let has_answered = |witness: &PublicKey| self.has_answered(witness);
         let (answered, needed) = witnesses
             .progress(&has_answered, |votes| witnesses.have_answered(votes, self.has_a_say));
         let needed = if answered < needed { needed } else { witnesses.others().count() };
@@ -64,28 +72,49 @@ impl Recall {
         };
         let is_refused = self.answers.keys().any(|witness| !is_free(witness))
             && !witnesses.have_answered(&is_free, true);
-        height <= self.highest || is_refused
+        height <= self.highest.max(self.starts.word()) || is_refused
     }
 
     /// Whether this node may have given a receipt at this height that its disk does not show.
     pub fn may_have_used(&self, height: Height, witnesses: &Witnesses) -> bool {
-        !self.is_over || self.is_used_up(height, witnesses)
+        !(self.is_over || self.starts.may_sign()) || self.is_used_up(height, witnesses)
     }
 
     /// Forgets the answers of an epoch that has ended before enough had come.
     pub fn handle_new_epoch(&mut self) {
+        self.starts.handle_new_epoch();
         if !self.is_over {
             (self.answers, self.has_a_say, self.listening_since) =
                 (BTreeMap::new(), false, Time::MAX);
         }
     }
 
-    /// Takes the operator's word in place of the witnesses'.
-    pub fn vouch(&mut self, highest: Height) {
-        (self.highest, self.is_over) = (self.highest.max(highest), true);
+    /// Takes the operator's word, which cannot unsay a header.
+    pub fn vouch(&mut self, highest: Height, witnesses: &Witnesses) {
+        let word = highest.max(self.highest);
+        if witnesses.is_off {
+            self.starts.vouch_alone(word);
+        } else {
+            self.starts.vouch(word, self.is_over);
+        }
+        self.ask_at = Time::ZERO;
     }
 
-    /// Takes in a witness's first answer to this start's question. One that comes late still counts.
+    /// Takes in a claim that is said to be of this node's key.
+    pub fn handle_claim<B: Backend>(&mut self, config: &Config, signed: &SignedClaim) {
+        if self.starts.is_news(signed.claim)
+            && signed.is_signed_by::<B>(&config.identity.key(), config)
+        {
+            self.starts.handle_claim(signed.claim);
+        }
+    }
+
+    pub fn handle_saved(&mut self, now: Time, record: Start, saved: bool) {
+        self.starts.handle_saved(now, record, saved);
+        self.ask_at = now;
+    }
+
+    /// Takes in a witness's answer to this start's questions. A first one that comes late still counts.
     pub fn handle_history<B: Backend>(
         &mut self,
         now: Time,
@@ -93,37 +122,56 @@ impl Recall {
         witnesses: &Witnesses,
         (from, nonce, history): (PublicKey, Nonce, History<'_>),
     ) {
-        if nonce != self.nonce || !witnesses.contains(&from) || self.answers.contains_key(&from) {
+        let is_needless = !self.is_asking(witnesses) && self.answers.contains_key(&from);
+        if nonce != self.nonce || !witnesses.contains(&from) || is_needless {
             return;
         }
+        self.handle_claim::<B>(mesh.config(), &history.claim);
         if let Ok(header) = SignedHeader::parse(history.header)
             && let height = header.height()
             && height > self.highest
             && mesh.recall_header(now, header)
         {
             self.highest = height;
+            self.starts.handle_header(height);
         }
         if !witnesses.are_in(history.office) {
             return mesh.call_roll(now);
         }
-        self.answers.insert(from, history.runs.into_iter().chain([1..=history.floor]).collect());
+        let used = history.runs.into_iter().chain([1..=history.floor]);
+        self.answers.entry(from).or_insert_with(|| used.collect());
+        self.starts.handle_vote(from, history.claim.claim);
         self.conclude(now, mesh, witnesses);
     }
 
-    /// Asks the witnesses that have yet to answer.
+    /// Asks the witnesses that have yet to answer in this round.
     pub fn handle_timeout<B: Backend>(
         &mut self,
         now: Time,
         mesh: &mut Mesh<B>,
         witnesses: &Witnesses,
+        claims: &mut Claims,
     ) {
+        mesh.recall_height(self.starts.word());
+        // A client may put the bytes of a listed header again, after which the log would account for that header.
+        if self.is_asking(witnesses)
+            && let Some(height) = mesh.newest_signed()
+        {
+            self.starts.handle_header(height);
+        }
         if now < self.poll_timeout(witnesses) {
             return;
         }
         self.ask_at = now + ASK_AGAIN_AFTER;
         self.conclude(now, mesh, witnesses);
-        let request = Said::HistoryRequest(self.nonce, witnesses.epoch()).to_vec();
-        for witness in witnesses.others().filter(|key| !self.answers.contains_key(key)) {
+        let claim = match self.starts.presented() {
+            Some(claim) => claim.sign::<B>(mesh.config()),
+            None if self.is_over => return,
+            None => SignedClaim::NONE,
+        };
+        claims.insert::<B>(now, mesh.config(), (mesh.config().identity.key(), claim));
+        let request = Said::HistoryRequest(self.nonce, witnesses.epoch(), claim).to_vec();
+        for witness in witnesses.others().filter(|key| !self.has_answered(key)) {
             mesh.send_message(now, &witness, &request);
         }
     }
@@ -133,7 +181,15 @@ impl Recall {
     }
 
     fn is_asking(&self, witnesses: &Witnesses) -> bool {
-        !self.is_over && !witnesses.is_off
+        (!self.is_over || self.starts.is_in_a_round()) && !witnesses.is_off
+    }
+
+    fn has_answered(&self, witness: &PublicKey) -> bool {
+        if self.starts.is_in_a_round() {
+            self.starts.has_voted(witness)
+        } else {
+            self.answers.contains_key(witness)
+        }
     }
 
     fn conclude<B: Backend>(&mut self, now: Time, mesh: &Mesh<B>, witnesses: &Witnesses) {
@@ -154,6 +210,12 @@ impl Recall {
                 highest = self.highest.0,
                 "the witnesses have said what this node has signed"
             );
+        }
+        if self.is_over
+            && self.starts.presented().is_some()
+            && witnesses.have_answered(&|witness| self.starts.has_voted(witness), self.has_a_say)
+        {
+            self.starts.win_round();
         }
     }
 }

@@ -6,20 +6,26 @@ use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut};
 use rhizome_mesh::wire::Digest;
-use rhizome_mesh::{BlockHash, BlockName, Height};
+use rhizome_mesh::{BlockHash, BlockName, Height, PublicKey};
+
+use super::claim::SignedClaim;
 
 const RECEIPTS: u8 = 1;
 const RECEIPTS_REQUEST: u8 = 2;
 const HISTORY_REQUEST: u8 = 3;
 const HISTORY: u8 = 4;
+const PAGE: u8 = 5;
+const PAGE_READ: u8 = 6;
 
 /// The most blocks that one message names.
 pub const MAX_NAMES: usize = 16;
 /// The most runs of heights in a [`History`].
 pub const MAX_RUNS: usize = 8;
+/// The most claims in a [`Said::Page`].
+pub const MAX_PAGE: usize = 7;
 /// The longest history, with as long a header as the log holds.
 const HISTORY_LEN: usize =
-    1 + size_of::<Nonce>() + size_of::<Digest>() + 8 + 1 + MAX_RUNS * 16 + 384;
+    1 + size_of::<Nonce>() + size_of::<Digest>() + SignedClaim::LEN + 8 + 1 + MAX_RUNS * 16 + 384;
 
 /// In place of a receipt's hash: the sender will store no block unasked at this height.
 pub const DECLINED: [u8; 32] = [0; 32];
@@ -32,12 +38,17 @@ pub type Nonce = [u8; 16];
 #[derive(Debug, PartialEq, Eq)]
 pub enum Said<'a> {
     /// The sender has synced these blocks, each as the one block of its height, unless the hash is [`DECLINED`]
-    /// or [`CLOSED`]. The digest is of the epoch in which it is in office, or all zeros.
-    Receipts(Digest, Vec<BlockName>),
+    /// or [`CLOSED`]. The digest is of the epoch in which it is in office, or all zeros. The number is that of
+    /// the addressee's highest claim.
+    Receipts(Digest, u64, Vec<BlockName>),
     /// Asks for the receipts at the heights of these blocks. The digest is of the asker's epoch.
     ReceiptsRequest(Digest, Vec<BlockName>),
-    HistoryRequest(Nonce, Digest),
+    HistoryRequest(Nonce, Digest, SignedClaim),
     History(Nonce, History<'a>),
+    /// The digest of all the sender's claims, and some of them.
+    Page(Digest, Vec<(PublicKey, SignedClaim)>),
+    /// The digest of all the sender's claims, once it has read a page.
+    PageRead(Digest),
 }
 
 /// What a witness has delivered.
@@ -45,6 +56,8 @@ pub enum Said<'a> {
 pub struct History<'a> {
     /// The epoch in which the witness is in office, or all zeros.
     pub office: Digest,
+    /// The asker's highest claim, which the witness has synced.
+    pub claim: SignedClaim,
     /// The witness has closed all heights up to this one.
     pub floor: u64,
     /// These cover the heights above the floor at which it gives no receipt for a new block, and that
@@ -59,17 +72,28 @@ impl Said<'_> {
     pub fn parse(mut bytes: &[u8]) -> Option<Said<'_>> {
         let rest = &mut bytes;
         Some(match rest.try_get_u8().ok()? {
-            RECEIPTS => Said::Receipts(take(rest)?, parse_names(rest)?),
-            RECEIPTS_REQUEST => Said::ReceiptsRequest(take(rest)?, parse_names(rest)?),
-            HISTORY_REQUEST => Said::HistoryRequest(take(rest)?, take(rest)?),
+            RECEIPTS => Said::Receipts(take(rest)?, rest.try_get_u64().ok()?, parse_names(rest)?),
+            RECEIPTS_REQUEST => {
+                let (epoch, _padding) = (take(rest)?, take::<8>(rest)?);
+                Said::ReceiptsRequest(epoch, parse_names(rest)?)
+            }
+            HISTORY_REQUEST => {
+                Said::HistoryRequest(take(rest)?, take(rest)?, SignedClaim::parse(rest)?)
+            }
             HISTORY => {
-                let (nonce, office, floor) = (take(rest)?, take(rest)?, rest.try_get_u64().ok()?);
+                let (nonce, office) = (take(rest)?, take(rest)?);
+                let (claim, floor) = (SignedClaim::parse(rest)?, rest.try_get_u64().ok()?);
                 let count =
                     rest.try_get_u8().ok().filter(|&count| usize::from(count) <= MAX_RUNS)?;
                 let run = |_| Some(rest.try_get_u64().ok()?..=rest.try_get_u64().ok()?);
                 let runs = (0..count).map(run).collect::<Option<_>>()?;
-                Said::History(nonce, History { office, floor, runs, header: rest })
+                Said::History(nonce, History { office, claim, floor, runs, header: rest })
             }
+            PAGE => Said::Page(
+                take(rest)?,
+                SignedClaim::parse_list(rest).filter(|page| page.len() <= MAX_PAGE)?,
+            ),
+            PAGE_READ => Said::PageRead(take(rest)?),
             _ => return None,
         })
     }
@@ -77,20 +101,24 @@ impl Said<'_> {
     pub fn to_vec(&self) -> Vec<u8> {
         let mut out = Vec::new();
         match self {
-            Said::Receipts(office, names) => put_names(&mut out, RECEIPTS, office, names),
-            Said::ReceiptsRequest(epoch, names) => {
-                put_names(&mut out, RECEIPTS_REQUEST, epoch, names)
+            Said::Receipts(office, number, names) => {
+                put_names(&mut out, RECEIPTS, office, *number, names)
             }
-            Said::HistoryRequest(nonce, epoch) => {
+            Said::ReceiptsRequest(epoch, names) => {
+                put_names(&mut out, RECEIPTS_REQUEST, epoch, 0, names)
+            }
+            Said::HistoryRequest(nonce, epoch, claim) => {
                 out.put_u8(HISTORY_REQUEST);
                 out.put_slice(nonce);
                 out.put_slice(epoch);
+                claim.put(&mut out);
                 out.resize(HISTORY_LEN, 0);
             }
-            Said::History(nonce, History { office, floor, runs, header }) => {
+            Said::History(nonce, History { office, claim, floor, runs, header }) => {
                 out.put_u8(HISTORY);
                 out.put_slice(nonce);
                 out.put_slice(office);
+                claim.put(&mut out);
                 out.put_u64(*floor);
                 out.put_u8(runs.len() as u8);
                 for run in runs {
@@ -99,12 +127,21 @@ impl Said<'_> {
                 }
                 out.put_slice(header);
             }
+            Said::Page(digest, page) => {
+                out.put_u8(PAGE);
+                out.put_slice(digest);
+                SignedClaim::put_list(&mut out, page.iter().copied());
+            }
+            Said::PageRead(digest) => {
+                out.put_u8(PAGE_READ);
+                out.put_slice(digest);
+            }
         }
         out
     }
 }
 
-fn take<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
+pub fn take<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
     rest.split_off(..N)?.try_into().ok()
 }
 
@@ -117,9 +154,10 @@ fn parse_names(rest: &mut &[u8]) -> Option<Vec<BlockName>> {
     rest.is_empty().then_some(names)
 }
 
-fn put_names(out: &mut Vec<u8>, kind: u8, epoch: &Digest, names: &[BlockName]) {
+fn put_names(out: &mut Vec<u8>, kind: u8, epoch: &Digest, number: u64, names: &[BlockName]) {
     out.put_u8(kind);
     out.put_slice(epoch);
+    out.put_u64(number);
     for name in names {
         out.put_u64(name.height.0);
         out.put_slice(&name.hash.0);
@@ -135,13 +173,17 @@ mod tests {
         let names = vec![BlockName { height: Height(7), hash: BlockHash([9; 32]) }; MAX_NAMES];
         let history = History {
             office: [2; 16],
+            claim: SignedClaim::NONE,
             floor: 3,
             runs: vec![4..=u64::MAX; MAX_RUNS],
             header: &[5; 384],
         };
         for pair in [
-            [Said::ReceiptsRequest([2; 16], names.clone()), Said::Receipts([2; 16], names)],
-            [Said::HistoryRequest([1; 16], [2; 16]), Said::History([1; 16], history)],
+            [Said::ReceiptsRequest([2; 16], names.clone()), Said::Receipts([2; 16], 6, names)],
+            [
+                Said::HistoryRequest([1; 16], [2; 16], SignedClaim::NONE),
+                Said::History([1; 16], history),
+            ],
         ] {
             let [question, answer] = pair.each_ref().map(Said::to_vec);
             assert_eq!(question.len(), answer.len());
@@ -152,11 +194,27 @@ mod tests {
     #[test]
     fn a_message_that_is_cut_short_or_names_too_much_is_ignored() {
         let names = vec![BlockName { height: Height(7), hash: BlockHash([9; 32]) }; MAX_NAMES + 1];
-        let too_many = Said::Receipts([2; 16], names).to_vec();
-        let history =
-            History { office: [2; 16], floor: 3, runs: vec![4..=5; MAX_RUNS + 1], header: &[] };
+        let too_many = Said::Receipts([2; 16], 6, names).to_vec();
+        let history = History {
+            office: [2; 16],
+            claim: SignedClaim::NONE,
+            floor: 3,
+            runs: vec![4..=5; MAX_RUNS + 1],
+            header: &[],
+        };
         let too_long = Said::History([1; 16], history).to_vec();
-        for bytes in [&too_many[..], &too_many[..40], &too_long, &too_long[..20], &[], &[9]] {
+        let page = Said::Page([2; 16], vec![(PublicKey([3; 32]), SignedClaim::NONE); MAX_PAGE + 1])
+            .to_vec();
+        for bytes in [
+            &too_many[..],
+            &page,
+            &page[..100],
+            &too_many[..40],
+            &too_long,
+            &too_long[..20],
+            &[],
+            &[9],
+        ] {
             assert_eq!(Said::parse(bytes), None);
         }
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rhizome_mesh::{Block, BlockName, Event, Height, Time};
 use rhizome_transport::{Holdings, Host, Mesh, Publish};
 use tokio::sync::{oneshot, watch};
-use tracing::warn;
+use tracing::{error, warn};
 
 use super::beginnings::Beginnings;
 use super::checks::Checks;
@@ -41,6 +41,8 @@ pub struct NodeHost {
     pub chain: Chain,
     objection: Objection,
     stall: Stall,
+    /// What [`Chain::is_outdated`] said in the last turn.
+    is_outdated: bool,
     /// The callers who wait for copies, of as many blocks as `chain` waits for.
     confirming: BTreeMap<BlockName, watch::Sender<Option<Confirmation>>>,
 }
@@ -62,6 +64,7 @@ impl NodeHost {
             chain,
             objection,
             stall,
+            is_outdated: false,
             confirming,
         }
     }
@@ -188,6 +191,17 @@ impl NodeHost {
         }
     }
 
+    /// Does what the chain has come to need.
+    fn follow_chain(&mut self, now: Time, mesh: &Mesh) {
+        while let Some(save) = self.chain.poll_save(now) {
+            self.submit(Request::Write(Priority::Live, Write::Chain(save)));
+        }
+        let was_outdated = std::mem::replace(&mut self.is_outdated, self.chain.is_outdated(mesh));
+        if self.is_outdated && !was_outdated {
+            error!("{}", PublishError::Outdated);
+        }
+    }
+
     fn answer_callers(&mut self) {
         while let Some(name) = self.chain.poll_confirmed() {
             self.shared.notes.push(Note::Confirmed(name));
@@ -216,6 +230,7 @@ impl Host for NodeHost {
                 return;
             }
             self.chain.handle_message(now, mesh, &*self.shared, &message);
+            self.follow_chain(now, mesh);
             self.answer_callers();
         } else if let Some(request) = self.requests.for_event(event, Bytes::len) {
             self.submit(request);
@@ -242,6 +257,7 @@ impl Host for NodeHost {
             catch_up_bytes_waiting,
             unconfirmed: self.chain.unconfirmed(),
             unconfirmed_since: self.stall.since,
+            outdated: self.is_outdated,
         }
     }
 
@@ -277,6 +293,7 @@ impl Host for NodeHost {
             mesh.handle_unanswered(now, name);
         }
         self.chain.handle_timeout(now, mesh);
+        self.follow_chain(now, mesh);
         self.answer_callers();
         self.stall.review(now, self.chain.unconfirmed());
     }

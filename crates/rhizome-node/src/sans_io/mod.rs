@@ -13,9 +13,9 @@ pub use self::requests::{Note, Priority, Request, Requests, Write};
 pub(crate) use self::rosters::check_none_disowned;
 pub use self::rosters::{check_reload, judge_roster};
 pub use self::streams::{Part, StreamCall, Streams};
-pub use crate::chain::{Chain, Confirmation, Records};
+pub use crate::chain::{Chain, Confirmation, Records, Save};
 pub use crate::store::{
-    Condition, Fact, Found, Header, Ledger, MAX_EXTRA_BLOCKS, Outline, Segment,
+    Condition, Fact, Found, Header, Ledger, MAX_EXTRA_BLOCKS, Outline, Segment, Start,
 };
 pub use crate::succession::{Knowledge, Past};
 

@@ -7,6 +7,7 @@ use rhizome_mesh::{
 use tracing::{debug, warn};
 
 use super::batches::{Batch, Batches};
+use crate::chain::Save;
 use crate::store::Segment;
 
 /// Work for the disk.
@@ -78,6 +79,8 @@ pub enum Write {
     Skips(Bytes),
     /// The witnesses in office, for [`Mesh::handle_epoch_saved`](rhizome_mesh::Mesh::handle_epoch_saved).
     Epoch(Bytes),
+    /// For [`Chain::handle_saved`](super::Chain::handle_saved).
+    Chain(Save),
 }
 
 /// Something to record, in the order in which the mesh reported it.

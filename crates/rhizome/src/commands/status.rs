@@ -106,6 +106,7 @@ fn own_problems(status: &Status) -> Vec<String> {
     }
     problems.extend(status.mismatch.clone().filter(|_| lacks_links(status)));
     problems.extend(status.signing_error.clone());
+    problems.extend(status.outdated.then(|| rhizome_node::PublishError::Outdated.to_string()));
     problems.extend(status.position_warning.clone());
     if let Some(error) = &status.roster_error {
         problems.push(format!("its last roster was refused: {error}"));

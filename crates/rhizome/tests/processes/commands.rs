@@ -423,6 +423,7 @@ fn publish_does_not_advise_the_height_of_a_producer_that_is_not_ready() {
     assert!(said.contains("not_ready") && !said.contains("--height 1"), "{said}");
 
     network.nodes[1..].iter_mut().for_each(Node::start);
+    network.nodes[0].give_word();
     network.nodes[0].await_ready();
     assert!(text(client(&network.nodes[0], &["publish"]).arg(&file)).contains("\"height\":2"));
 }
@@ -473,6 +474,7 @@ fn a_publish_that_is_repeated_after_the_producer_has_lost_its_disk_takes_one_hei
             output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
         });
         assert!(said.starts_with(&format!("{{\"height\":{height},")), "{said}");
+        node.give_word();
         node.await_ready();
     }
 }

@@ -334,6 +334,7 @@ fn a_producer_with_an_empty_disk_does_not_sign_a_height_again() {
     producer.kill();
     fs::remove_dir_all(&producer.files.data_dir).unwrap();
     producer.start();
+    producer.give_word();
     for height in [3, 1] {
         assert_eq!(producer.publish(height, b"other bytes").status, 409);
     }

@@ -42,6 +42,7 @@ mod roster_api;
 mod siege;
 mod signer;
 mod stalled_log;
+mod starts;
 mod streaming;
 mod succession;
 mod token;

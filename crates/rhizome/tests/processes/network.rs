@@ -246,6 +246,23 @@ impl Node {
         })
     }
 
+    pub fn set_highest_signed(&self, height: u64) {
+        let body = format!("{{\"height\": {height}}}");
+        assert_eq!(self.request("PUT", "/v1/highest-signed", &[], body.as_bytes()).status, 204);
+    }
+
+    pub fn await_outdated(&self) {
+        eventually("the producer is outdated", || {
+            (self.get("/v1/status").json()["outdated"] == true).then_some(())
+        });
+    }
+
+    /// Lets a producer that has lost its disk sign again. It names height 0, as a client that keeps its bytes may.
+    pub fn give_word(&self) {
+        self.await_outdated();
+        self.set_highest_signed(0);
+    }
+
     /// Waits until this node is in office among the witnesses that its roster wishes for, who are so many.
     pub fn await_office(&self, witnesses: usize) {
         eventually(&format!("{} is in office", self.address), || {

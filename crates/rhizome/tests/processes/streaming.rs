@@ -236,9 +236,7 @@ fn a_beginning_is_withdrawn_if_a_producer_that_has_lost_its_record_signs_another
     network.nodes.iter().for_each(|node| node.await_bytes(2, &other));
 }
 
-/// Open: see `journal/bugs/b15-wiped-producer-contradicts-its-stream.md`.
 #[test]
-#[should_panic = "it has signed against its own beginning"]
 fn a_producer_that_has_lost_its_disk_signs_nothing_against_a_broken_stream() {
     let (mut network, _, _upload, _reader) = in_mid_stream();
     network.nodes.iter().for_each(|node| node.await_office(4));
@@ -247,9 +245,12 @@ fn a_producer_that_has_lost_its_disk_signs_nothing_against_a_broken_stream() {
     // A relay forgets a stream after some seconds, and at once if it restarts.
     network.nodes[1..].iter_mut().for_each(Node::kill);
     network.nodes.iter_mut().for_each(Node::start);
-    let answer = network.nodes[0].publish(2, &noise(9, 3 * MIB));
-    assert!(![200, 201].contains(&answer.status), "it has signed against its own beginning");
-    assert_eq!(answer.status, 409);
+    let (producer, other) = (&network.nodes[0], noise(9, 3 * MIB));
+    producer.await_ready();
+    producer.put(2, &other).assert_error(503, "outdated");
+    producer.set_highest_signed(2);
+    producer.publish(2, &other).assert_error(409, "too_old");
+    assert_eq!(producer.publish(3, &other).status, 201);
 }
 
 #[test]

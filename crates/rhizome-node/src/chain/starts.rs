@@ -1,0 +1,211 @@
+//! Finding out whether this producer's disk knows of all that its key has signed.
+//!
+//! A start wins three rounds before it signs. In each it presents a [`Claim`], and wins once a quorum show that very
+//! claim. Round 1 presents the saved claim, so an outdated disk stops before it makes one. Round 2 presents the next
+//! number, which chooses among copies of one disk. Round 3 puts the winner above the losers' claims.
+//!
+//! The process is *outdated* once it has proof: another claim of its key with its own number or a higher one, or a
+//! header of its key that the disk does not account for. It then signs nothing until the operator gives *the word*:
+//! that the key has signed nothing above some height, and that no other process signs with it.
+//!
+//! Invariants:
+//! - A claim is synced before it is presented, and a claim that was heard is never saved as this disk's. So only
+//!   another process with this key can make a proof, and a sound disk needs no word.
+//! - The word is synced with the first claim that follows it.
+//!
+//! `journal/numbered-starts.md` says what breaks without each rule.
+
+use std::collections::BTreeSet;
+
+use rhizome_mesh::time::SAVE_EVERY;
+use rhizome_mesh::{Height, PublicKey, Time};
+use tracing::warn;
+
+use super::claim::Claim;
+use super::wire::Nonce;
+use crate::store::Start;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    First,
+    Second,
+    Third,
+    Won,
+    Outdated,
+}
+
+pub(super) struct Starts {
+    nonce: Nonce,
+    stage: Stage,
+    claim: Claim,
+    /// The highest claim of this key that the process knows.
+    seen: Claim,
+    /// The witnesses that have shown `claim` in this round and epoch.
+    votes: BTreeSet<PublicKey>,
+    /// The word has begun these rounds, so it accounts for any header.
+    is_taking_over: bool,
+    /// The word lets the process sign before it has won.
+    is_overridden: bool,
+    /// The highest height that this process may have signed.
+    signed_here: Height,
+    /// What the log is to say, what it says, and whether the disk is writing.
+    record: Start,
+    synced: Start,
+    is_saving: bool,
+    paused_until: Time,
+}
+
+impl Starts {
+    pub fn new(nonce: Nonce, saved: Start) -> Starts {
+        let claim = Claim { number: saved.number, nonce: saved.nonce };
+        Starts {
+            nonce,
+            stage: if saved.is_outdated { Stage::Outdated } else { Stage::First },
+            claim,
+            seen: claim,
+            votes: BTreeSet::new(),
+            is_taking_over: false,
+            is_overridden: false,
+            signed_here: Height::ZERO,
+            record: saved,
+            synced: saved,
+            is_saving: false,
+            paused_until: Time::ZERO,
+        }
+    }
+
+    pub fn may_sign(&self) -> bool {
+        self.stage == Stage::Won || self.is_overridden
+    }
+
+    pub fn is_outdated(&self) -> bool {
+        self.stage == Stage::Outdated
+    }
+
+    pub fn is_in_a_round(&self) -> bool {
+        !matches!(self.stage, Stage::Won | Stage::Outdated)
+    }
+
+    pub fn number(&self) -> u64 {
+        self.claim.number
+    }
+
+    /// The operator has said that heights up to this one may have been signed.
+    pub fn word(&self) -> Height {
+        Height(self.record.word)
+    }
+
+    /// The claim of the present round, unless that waits for the disk.
+    pub fn presented(&self) -> Option<Claim> {
+        let synced = Claim { number: self.synced.number, nonce: self.synced.nonce };
+        let may_leave = self.stage == Stage::First || self.claim == synced;
+        (self.is_in_a_round() && may_leave).then_some(self.claim)
+    }
+
+    pub fn has_voted(&self, witness: &PublicKey) -> bool {
+        self.votes.contains(witness)
+    }
+
+    /// Whether a claim would change anything, and so is worth a check of its signature.
+    pub fn is_news(&self, claim: Claim) -> bool {
+        if self.is_outdated() {
+            return claim.number > self.seen.number;
+        }
+        claim.number >= self.claim.number && !self.is_own(claim)
+    }
+
+    /// Takes in a claim that this key has signed.
+    pub fn handle_claim(&mut self, claim: Claim) {
+        if self.is_news(claim) {
+            self.seen = self.seen.max(claim);
+            self.stop("another process has started with this node's key");
+        }
+    }
+
+    /// Takes in the height of a header that this key has signed.
+    pub fn handle_header(&mut self, height: Height) {
+        if self.is_taking_over {
+            self.record.word = self.record.word.max(height.0);
+        } else if height > self.signed_here.max(self.word()).max(Height(self.record.signed)) {
+            self.stop("this node's key has signed a block on another disk");
+        }
+    }
+
+    /// A witness in office shows this claim.
+    pub fn handle_vote(&mut self, witness: PublicKey, claim: Claim) {
+        if self.presented().is_some() && self.is_own(claim) {
+            self.votes.insert(witness);
+        }
+    }
+
+    pub fn handle_new_epoch(&mut self) {
+        self.votes.clear();
+    }
+
+    pub fn handle_signing(&mut self, height: Height) {
+        self.signed_here = self.signed_here.max(height);
+    }
+
+    /// A quorum has voted.
+    pub fn win_round(&mut self) {
+        self.votes.clear();
+        if self.stage == Stage::Third {
+            return (self.stage, self.is_taking_over) = (Stage::Won, false);
+        }
+        self.stage = if self.stage == Stage::First { Stage::Second } else { Stage::Third };
+        let (number, nonce) = (self.claim.number.saturating_add(1), self.nonce);
+        self.claim = Claim { number, nonce };
+        self.seen = self.seen.max(self.claim);
+        self.record = Start { number, nonce, is_outdated: false, ..self.record };
+    }
+
+    /// Takes the word. A process that takes over waits for its rounds, if a quorum `has_answered` it before.
+    pub fn vouch(&mut self, word: Height, has_answered: bool) {
+        if self.is_outdated() {
+            (self.stage, self.claim, self.is_taking_over) = (Stage::First, self.seen, true);
+        }
+        self.is_overridden |= !(self.is_taking_over && has_answered);
+        self.record.word = word.0;
+    }
+
+    /// Takes the word at a producer that asks no witnesses, and so wins no rounds.
+    pub fn vouch_alone(&mut self, word: Height) {
+        self.vouch(word, false);
+        self.record.is_outdated = false;
+    }
+
+    /// The record for the log, if it has changed. The next comes only after [`handle_saved`](Self::handle_saved).
+    pub fn poll_save(&mut self, now: Time) -> Option<Start> {
+        let is_due = self.poll_timeout() <= now;
+        self.is_saving |= is_due;
+        is_due.then_some(self.record)
+    }
+
+    pub fn handle_saved(&mut self, now: Time, record: Start, saved: bool) {
+        self.is_saving = false;
+        if saved {
+            self.synced = record;
+        } else {
+            self.paused_until = now + SAVE_EVERY;
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        if self.is_saving || self.record == self.synced { Time::MAX } else { self.paused_until }
+    }
+
+    /// Rivals may have left claims with one number at different witnesses. The word covers them all.
+    fn is_own(&self, claim: Claim) -> bool {
+        let is_adopted = self.is_taking_over && self.stage == Stage::First;
+        claim == self.claim || is_adopted && claim.number == self.claim.number
+    }
+
+    fn stop(&mut self, proof: &str) {
+        if !self.is_outdated() {
+            warn!("the data directory is outdated: {proof}");
+        }
+        (self.stage, self.is_taking_over, self.is_overridden) = (Stage::Outdated, false, false);
+        self.votes.clear();
+        self.record.is_outdated = true;
+    }
+}
