@@ -21,7 +21,6 @@ These are the open and partly fixed bugs, worst first.
 
 | What you see | What to do |
 |---|---|
-| If a block's write fails while a later `PUT` is open, [the failed height gets 409](b53-later-block-closes-a-failed-height.md) when you try again. | Put a block only once the one before has its answer. |
 | A producer that has no record of a 201 [answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) after a refounding, or a handover that shut the height. | Fetch the block by hash before you believe a 409. |
 | Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
 | [A client that is given only an address believes whoever listens there](tk3b-client-without-a-token-believes-a-stranger.md), even its 201. | Give clients `--config` or the token's file. |
@@ -41,7 +40,6 @@ These are the open and partly fixed bugs, worst first.
 | What you see | What to do |
 |---|---|
 | At a node that is no witness, [the lost file of a second block at a height](sd6-lost-file-of-a-rival-is-never-fetched.md) is not fetched again. | Fetch it by hash. |
-| [A lost file stays `fetching`](op4-block-signed-again-is-never-repaired.md) if the producer signed that block again after it had lost its disk. | Read it by hash. |
 | A node that keeps 32 rivals and [fetches another loser by hash](ld11-33rd-rival-cancels-the-confirmed-block.md) never delivers the confirmed block there, and is unready for 64 blocks. | Fetch fewer than 32 refused blocks in a window. |
 | `by-hash`: [a block never comes through a relay](cl1-slow-block-never-comes-through-a-relay.md) whose line needs over 6.6 s for it. | Ask at that relay, or pin a node that holds the block. |
 | Above about ten blocks a second, [a far node that was away for nearly the whole window](v05-fast-chain-outruns-catch-up.md) gets a `gap` for the oldest blocks. | Raise `retain_blocks` by the blocks of 3 s. |

@@ -65,7 +65,7 @@ pub struct Ledger {
     rivals: BTreeMap<BlockName, u64>,
     inherited: BTreeMap<BlockName, u64>,
     confirmed: BTreeMap<BlockName, u64>,
-    /// For each promoted block, the record that delivered it as a rival.
+    /// For each promoted block, the record that delivered it.
     promoted: BTreeMap<u64, u64>,
     signed: BTreeMap<u64, u64>,
     cut_offs: BTreeMap<PublicKey, u64>,
@@ -86,6 +86,8 @@ pub struct Ledger {
     highest_signed: Option<(u64, u64)>,
     /// The newest [`Fact::Started`], and its record.
     start: Option<(Start, u64)>,
+    /// The record of [`Fact::Streamed`].
+    streamed: Option<u64>,
 }
 
 /// The ledger of an empty disk that exists only in memory.
@@ -118,6 +120,7 @@ impl Ledger {
             lowest: None,
             highest_signed: None,
             start: None,
+            streamed: None,
             early_gaps: BTreeMap::new(),
         };
         let newest = records.last().map_or(0, |record| record.index);
@@ -189,24 +192,32 @@ impl Ledger {
     /// was pruned.
     pub fn check_signing(&self, header: &Header) -> Result<bool, Conflict> {
         match self.signed(header.height).or(self.delivered(header.height)) {
-            Some(known) if known == header => Ok(false),
+            Some(known) if known == header || self.is_second_header(header) => Ok(false),
             None if header.height > self.floor() && header.fits_a_record() => Ok(true),
             _ => Err(Conflict),
         }
     }
 
-    /// Whether storing this block is a delivery, and not the repair of an earlier one.
+    /// Whether storing this block needs a record, and not just the repair of a file.
     pub fn check_delivery(&self, header: &Header) -> Result<bool, Conflict> {
         match self.delivered(header.height) {
             Some(known) if known == header => Ok(false),
+            Some(_) if self.is_second_header(header) => Ok(true),
             None if header.fits_a_record() => Ok(true),
             _ => Err(Conflict),
         }
     }
 
+    /// Whether this block has been delivered under another header, as when its producer lost its disk and signed it again.
+    pub fn is_second_header(&self, header: &Header) -> bool {
+        let block = |header: &Header| (header.hash, header.size, header.producer());
+        let known = self.delivered(header.height).filter(|_| header.fits_a_record());
+        known.is_some_and(|known| known != header && block(known) == block(header))
+    }
+
     /// The fact that makes a block its height's own.
     pub fn delivery(&self, header: Header) -> Fact {
-        if self.rivals.contains_key(&header.name()) {
+        if self.rivals.contains_key(&header.name()) || self.is_second_header(&header) {
             Fact::Promoted(header)
         } else {
             Fact::Delivered(header)
@@ -295,7 +306,10 @@ impl Ledger {
     fn insert(&mut self, record: Record) {
         match &record.fact {
             Fact::Delivered(header) | Fact::Promoted(header) => {
-                self.delivered.insert(header.height, record.index);
+                let former = self.delivered.insert(header.height, record.index);
+                if let (Some(index), Fact::Promoted(_)) = (former, &record.fact) {
+                    self.promoted.entry(header.height).or_insert(index);
+                }
                 self.signed.remove(&header.height);
                 if let Some(index) = self.rivals.remove(&header.name()) {
                     self.promoted.insert(header.height, index);
@@ -319,6 +333,7 @@ impl Ledger {
                 self.signed.insert(header.height, record.index);
                 self.highest_signed = self.highest_signed.max(Some((header.height, record.index)));
             }
+            Fact::Streamed => self.streamed = Some(record.index),
             Fact::Started(start) => self.start = Some((*start, record.index)),
             Fact::CutOff(cut_off) => drop(self.cut_offs.insert(cut_off.key, record.index)),
             Fact::Lifted { key } => drop(self.cut_offs.remove(key)),
@@ -358,6 +373,7 @@ impl Ledger {
                         highest
                             .filter(|&highest| highest == index)
                             .or((self.lowest == Some((header.height, *index))).then_some(index))
+                            .or(self.promoted.get(&header.height).filter(|&first| first == index))
                             .or(self.delivered.get(&header.height))
                             .or(self.retired.get(&header.height))
                     }
@@ -372,6 +388,7 @@ impl Ledger {
                         Some(index)
                     }
                     Fact::Signed(header) => self.signed.get(&header.height),
+                    Fact::Streamed => self.streamed.as_ref(),
                     Fact::Started(_) => self.start.as_ref().map(|(_, index)| index),
                     Fact::CutOff(cut_off) => self.cut_offs.get(&cut_off.key),
                     &Fact::Gap { from, to } => self.early_gaps.get(&(from, to)),
@@ -437,6 +454,7 @@ impl Ledger {
             + usize::from(self.lowest.is_some())
             + usize::from(self.highest_signed.is_some())
             + usize::from(self.start.is_some())
+            + usize::from(self.has_streamed())
     }
 
     /// How many records the log has ever had.
@@ -525,6 +543,10 @@ impl Ledger {
     /// The highest of a producer's blocks that this log has ever delivered, even if it has been pruned.
     pub fn highest(&self, producer: &PublicKey) -> Option<&Header> {
         self.header(self.highest.get(producer)?)
+    }
+
+    pub fn has_streamed(&self) -> bool {
+        self.streamed.is_some()
     }
 
     /// What the log says of the starts and the signatures of its node, whose key is `own`.

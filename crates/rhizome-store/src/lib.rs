@@ -399,6 +399,17 @@ impl Store {
                 }
                 return Ok(());
             }
+            if self.ledger().is_second_header(header) {
+                // The file counts as damaged until the record follows, since its checksum covers the header.
+                self.repair(&blocks::file_name(height), header, chunks, manifests)?;
+                self.commit(|staged| {
+                    if staged.ledger().is_second_header(header) {
+                        staged.push(Fact::Promoted(header.clone()));
+                    }
+                })?;
+                self.unsound.lock().remove(&height);
+                return Ok(());
+            }
             self.edit(height, draft, |draft| draft.finish(header, chunks, manifests))?;
             self.unsound.lock().remove(&height);
             *draft = None;

@@ -61,7 +61,7 @@ pub enum Fact {
     Delivered(Header),
     /// A block that was delivered because it was asked for by hash, beside whatever block the height has.
     Rival(Header),
-    /// A rival has become its height's own block. This is no second delivery.
+    /// A rival has become its height's own block, or that block has got another header. This is no second delivery.
     Promoted(Header),
     /// A witness has stored a block that other witnesses may have confirmed. This is no delivery.
     Inherited(Header),
@@ -91,6 +91,8 @@ pub enum Fact {
     Signed(Header),
     /// It replaces the one before.
     Started(Start),
+    /// The file `segments` exists from here on.
+    Streamed,
     /// No height up to this one is kept, or ever delivered again.
     Pruned {
         height: u64,
@@ -213,6 +215,7 @@ impl Record {
                 slot.put_u64_le(*height);
             }
             Fact::Retired => slot.put_u8(13),
+            Fact::Streamed => slot.put_u8(25),
             Fact::Started(start) => {
                 slot.put_u8(24);
                 slot.put_u64_le(start.number);
@@ -270,6 +273,7 @@ impl Record {
             },
             12 => Fact::Promoted(header(body)?),
             13 => Fact::Retired,
+            25 => Fact::Streamed,
             24 => Fact::Started(Start {
                 number: number(body)?,
                 nonce: body.split_off(..16)?.try_into().ok()?,

@@ -8,7 +8,9 @@
 //!
 //! Invariants:
 //! - A segment is synced here before it is sent.
-//! - A write goes to a slot that nothing relies on, so a loss of power may tear it. It takes one sync.
+//! - A write goes to a slot that nothing relies on. Its copies are synced in turn, so a loss of power tears only one.
+//! - A free slot has height 0 and a checksum, and the log says that the file exists before a segment leaves. So any
+//!   loss shows, and makes the directory [outdated](Start::is_outdated).
 //! - A segment counts until the ledger has a block at its height, or the floor has passed it.
 
 use std::collections::BTreeMap;
@@ -16,9 +18,10 @@ use std::sync::atomic::Ordering;
 use std::{io, slice};
 
 use bytes::{Buf, BufMut, Bytes};
+use tracing::error;
 
 use super::lookup::{Lookup, unreadable};
-use super::record::{SLOT, Segment};
+use super::record::{Fact, SLOT, Segment, Start};
 use super::{Ledger, Store, Writable};
 
 const SEGMENTS: &str = "segments";
@@ -65,8 +68,13 @@ impl Store {
         };
         let record = segment.to_bytes(&self.owner)?;
         let open = file.take().map_or_else(|| self.rewrite_segments(longest), Ok)?;
-        [0, COPY_LEN].iter().try_for_each(|copy| open.write_at(copy + slot * SLOT, &record))?;
-        open.sync()?;
+        if !self.ledger().has_streamed() {
+            self.commit(|staged| staged.push(Fact::Streamed))?;
+        }
+        for copy in [0, COPY_LEN] {
+            open.write_at(copy + slot * SLOT, &record)?;
+            open.sync()?;
+        }
         *file = Some(open);
         longest.insert(segment.height, (slot, segment.clone()));
         Ok(())
@@ -77,7 +85,8 @@ impl Store {
         &self,
         longest: &BTreeMap<u64, (usize, Segment)>,
     ) -> io::Result<Box<dyn Writable>> {
-        let mut copy = vec![0; COPY_LEN];
+        let free = Segment { height: 0, len: 0, signed: Bytes::new() };
+        let mut copy = free.to_bytes(&self.owner)?.repeat(SLOTS);
         for (slot, segment) in longest.values() {
             copy[slot * SLOT..][..SLOT].copy_from_slice(&segment.to_bytes(&self.owner)?);
         }
@@ -89,22 +98,26 @@ impl Store {
     /// The segments that still count, by height. It is an error if a part that cannot be read may hold one.
     pub(super) fn recover_segments(&self) -> io::Result<Vec<Segment>> {
         let (mut copies, mut failure) = (Vec::<Vec<u8>>::new(), None);
+        // Up to format 9 the log did not tell of the file, and free slots were zeros.
+        let has_streamed = self.ledger().has_streamed();
         for copy in [0..COPY_LEN, COPY_LEN..2 * COPY_LEN] {
             match self.disk.read_parts(SEGMENTS, slice::from_ref(&copy)).into() {
                 Lookup::Found(bytes) => copies.push(bytes),
+                Lookup::Absent if has_streamed => {}
                 Lookup::Absent => return Ok(Vec::new()),
-                Lookup::Damaged(error) | Lookup::Unknown(error) => failure = Some(error),
+                Lookup::Damaged(_) => {}
+                Lookup::Unknown(error) => failure = Some(error),
             }
         }
         let is_sound = |slot: usize| {
             let mut both = copies.iter().filter_map(|copy| copy.chunks(SLOT).nth(slot));
-            both.any(|bytes| bytes == [0; SLOT] || Segment::parse(bytes, &self.owner).is_some())
+            both.any(|bytes| {
+                !has_streamed && bytes == [0; SLOT] || Segment::parse(bytes, &self.owner).is_some()
+            })
         };
-        match failure {
-            _ if (0..SLOTS).all(is_sound) => {}
-            Some(error) => return Err(unreadable(SEGMENTS, &error)),
-            // A loss of power can tear both copies of a segment that has not left.
-            None => self.report_lacking(SEGMENTS, &"it is damaged"),
+        let is_whole = (0..SLOTS).all(is_sound);
+        if let Some(error) = failure.filter(|_| !is_whole) {
+            return Err(unreadable(SEGMENTS, &error));
         }
         let longest = &mut self.segments.lock().longest;
         for (slot, bytes) in copies.iter().flat_map(|copy| copy.chunks(SLOT).enumerate()) {
@@ -114,6 +127,16 @@ impl Store {
             {
                 longest.insert(segment.height, (slot, segment));
             }
+        }
+        if !is_whole {
+            error!(
+                "the file `segments` is missing or damaged, so this node may have forgotten a stream that it has signed"
+            );
+            let key = self.log.lock().label().key;
+            let start = Start { is_outdated: true, ..self.ledger().start(&key) };
+            self.commit(|staged| staged.push(Fact::Started(start)))?;
+            // If this fails, the next start finds the loss again.
+            let _ = self.rewrite_segments(longest);
         }
         Ok(longest.values().map(|(_, segment)| segment.clone()).collect())
     }

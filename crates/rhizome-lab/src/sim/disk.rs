@@ -90,9 +90,10 @@ impl Disk {
                 self.threads[thread] = synced + self.sync;
                 self.unlogged.insert(synced, request);
             }
-            // It has a file of its own, so it needs no record.
+            // It has a file of its own, whose two copies are synced in turn.
             Write::Segment(segment) => {
-                self.threads[thread] = self.transfer(now, thread, segment.signed.len()) + self.sync;
+                self.threads[thread] =
+                    self.transfer(now, thread, segment.signed.len()) + 2 * self.sync;
                 self.finishing.insert(self.threads[thread], request);
             }
             Write::Deliver(block) | Write::Rival(block) | Write::Inherit { block, .. } => {

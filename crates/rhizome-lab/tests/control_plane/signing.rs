@@ -120,9 +120,7 @@ fn two_processes_with_one_key_confirm_at_most_one_block_for_a_height() {
     assert_ne!(results, [Ok(()), Ok(())], "both twins have confirmed a block");
 }
 
-/// Open: see `journal/bugs/b53-later-block-closes-a-failed-height.md`.
 #[test]
-#[should_panic = "the later block has closed the height"]
 fn a_height_whose_write_failed_can_be_put_again_although_a_later_put_overlapped() {
     let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
     net.nodes[0].store = Some(Store::default());
@@ -134,14 +132,26 @@ fn a_height_whose_write_failed_can_be_put_again_although_a_later_put_overlapped(
     (2..=3).for_each(|height| net.produce(height));
     net.run(5000);
     assert!(net.signed.iter().all(|header| header.height() != Height(2)));
+    net.nodes[0].sync_ms = 0;
     let result = put(&mut net, 0, 2);
     assert_ne!(result, Err("TooOld".into()), "the later block has closed the height");
     assert_eq!(result, Ok(()));
 }
 
-/// Open: see `journal/bugs/op4-block-signed-again-is-never-repaired.md`.
 #[test]
-#[should_panic = "the lost file is not back"]
+fn a_height_whose_write_failed_is_not_skipped_by_a_put_that_came_just_after() {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+    net.nodes[0].store = Some(Store::default());
+    net.start_all();
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.nodes[0].store.as_mut().unwrap().fails_to_sign = Some(Height(2));
+    net.produce(2);
+    net.run(100);
+    assert_eq!([3, 2, 4].map(|height| put(&mut net, 0, height)), [Ok(()), Ok(()), Ok(())]);
+    assert_eq!(net.signed.len(), 4);
+}
+
+#[test]
 fn a_lost_file_is_fetched_again_although_the_others_have_the_block_under_a_second_header() {
     let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
     net.nodes[3].store = Some(Store::default());

@@ -57,6 +57,11 @@ impl<B: Backend> Mesh<B> {
         self.table.newest_signed()
     }
 
+    /// Whether the disk or the signer has failed a block of this node's at this height, since the start.
+    pub fn has_failed_to_sign(&self, height: Height) -> bool {
+        self.producer.has_failed(height)
+    }
+
     /// Takes in a header that this node is said to have signed before its start. Returns whether it
     /// did. The header is listed whatever the position or the judge say, if the roster admits it.
     pub fn recall_header(&mut self, now: Time, header: SignedHeader) -> bool {
@@ -172,7 +177,11 @@ impl<B: Backend> Mesh<B> {
     /// The disk's answer to [`Event::Signed`]. An unsaved block is dropped unseen.
     pub fn handle_saved(&mut self, now: Time, height: Height, saved: bool) {
         self.finish_stream(now, height, saved);
-        self.producer.handle_saved(height);
+        if saved {
+            self.producer.handle_saved(height);
+        } else {
+            self.producer.handle_failed(height);
+        }
         self.table.handle_saved(now, height, saved, &mut self.multicast);
         self.follow_table(now);
     }

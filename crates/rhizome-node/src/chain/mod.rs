@@ -99,7 +99,18 @@ impl Chain {
         let (claims, pages) = (Claims::recover(claims), Pages::new(nonce));
         let witnesses = Witnesses::unknown(config);
         let (receipts, unattended, unconfirmed, ended, confirmed, askers) = Default::default();
-        Chain { witnesses, recall, claims, pages, receipts, unattended, unconfirmed, ended, confirmed, askers }
+        Chain {
+            witnesses,
+            recall,
+            claims,
+            pages,
+            receipts,
+            unattended,
+            unconfirmed,
+            ended,
+            confirmed,
+            askers,
+        }
     }
 
     /// How many of the blocks that this node has signed are not confirmed, and may yet be.
@@ -168,7 +179,7 @@ impl Chain {
         let previous = mesh.step_from(height);
         if height > previous.plus(rhizome_transport::Publish::MAX_STEP) && !may_leap {
             Err(PublishError::Leap { previous })
-        } else if Some(height) <= mesh.newest_signed()
+        } else if Some(height) <= mesh.newest_signed() && !mesh.has_failed_to_sign(height)
             || mesh.is_closed(height)
             || mesh.is_before_refounding(height)
             || !self.witnesses.is_off && !mesh.may_vouch(height)

@@ -2,11 +2,12 @@
 
 #[cfg(test)]
 mod abandoned;
+#[cfg(test)]
+mod claims;
 mod crashes;
 mod damage;
 #[cfg(test)]
 mod doubts;
-#[cfg(test)]
 mod epoch;
 #[cfg(test)]
 mod evidence;

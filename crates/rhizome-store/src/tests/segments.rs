@@ -3,10 +3,14 @@
 use super::fake_disk::{Failure, FakeDisk, Survivors};
 use super::fuzz_segments::segment;
 use super::{TestBlock, delivered, open, try_open};
-use crate::{Disk, Segment};
+use crate::{Disk, Segment, Start};
 
 fn found(disk: &FakeDisk) -> Vec<Segment> {
     try_open(disk).unwrap().1.segments
+}
+
+fn is_outdated(disk: &FakeDisk) -> bool {
+    open(disk).ledger().start(&[0; 32].into()).is_outdated
 }
 
 #[test]
@@ -41,22 +45,44 @@ fn no_failure_restart_or_loss_of_power_forgets_a_segment_that_may_have_left() {
             let found = found(&disk);
             assert_eq!(found[0], segment(2, 9));
             assert!(found.get(1).map_or(0, |segment| segment.len) >= sent);
+            assert!(!is_outdated(&disk));
         }
     }
 }
 
 #[test]
-fn one_bad_copy_loses_no_segment_and_two_are_reported() {
+fn one_bad_copy_loses_no_segment_and_two_make_the_directory_outdated() {
     let (disk, store) = delivered([1]);
     (1..=2).for_each(|len| store.sign_segment(&segment(2, len)).unwrap());
     disk.tamper("segments", |bytes| bytes[600] ^= 1);
     assert_eq!(found(&disk), [segment(2, 2)]);
     disk.spoil_sectors("segments", 0..4096);
     assert_eq!(found(&disk), [segment(2, 2)]);
+    assert!(!is_outdated(&disk));
     assert!(open(&disk).file_errors().is_empty());
     disk.spoil_sectors("segments", 0..0);
     disk.tamper("segments", |bytes| bytes[(32 << 10) + 600] ^= 1);
-    assert!(open(&disk).file_errors()[0].contains("`segments`: it is damaged"));
+    assert!(is_outdated(&disk));
+}
+
+#[test]
+fn a_file_of_segments_that_is_missing_zeroed_or_empty_makes_the_directory_outdated_until_the_word()
+{
+    let losses: [fn(&FakeDisk); 3] = [
+        |disk| disk.remove("segments").unwrap(),
+        |disk| disk.tamper("segments", |bytes| bytes.fill(0)),
+        |disk| disk.tamper("segments", |bytes| bytes.clear()),
+    ];
+    for lose in losses {
+        let (disk, store) = delivered([1]);
+        store.sign_segment(&segment(2, 1)).unwrap();
+        // The log forgets all records that are not in force.
+        (0..100).for_each(|key| store.lift_cut_off([key; 32].into()).unwrap());
+        lose(&disk);
+        assert!(is_outdated(&disk) && is_outdated(&disk));
+        open(&disk).record(|changes| changes.start(Start::default())).unwrap();
+        assert!(!is_outdated(&disk));
+    }
 }
 
 #[test]

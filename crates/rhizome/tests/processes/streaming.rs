@@ -231,6 +231,10 @@ fn a_beginning_is_withdrawn_if_a_producer_that_has_lost_its_record_signs_another
     }
     network.nodes[0].start();
     let other = noise(9, 3 * MIB);
+    network.nodes[0].await_ready();
+    network.nodes[0].put(2, &other).assert_error(503, "outdated");
+    // This word is false.
+    network.nodes[0].set_highest_signed(1);
     assert_eq!(network.nodes[0].publish(2, &other).status, 201);
     assert_eq!(reader.await_whole(&other).withdrawals, 1);
     network.nodes.iter().for_each(|node| node.await_bytes(2, &other));
