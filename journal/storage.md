@@ -3,7 +3,7 @@
 > **Partly superseded:** the floors for each producer (see [the position](position.md)), and gaps (see [the watermark](watermark.md)).
 
 **A node writes and syncs a block's chunks while they arrive, so a delivery waits for only two syncs: the file's and the log's.** The log has group commit and a
-mirror.
+mirror. The mirror is now [synced before a record counts](bugs/b57-bad-sector-needs-an-operator.md), and no longer afterwards.
 
 ## The problem
 

@@ -1,13 +1,21 @@
 # B57. One bad sector keeps a node from starting until an operator helps
 
-**Status:** partly fixed. **Found by:** the project.
+**Status:** fixed. **Found by:** the project.
 
 **How it showed.** A node did not start with a damaged `roster` in its directory, or after a crash with a bad sector at the log's end. Nor did a signer after one torn sector.
 
 **Cause.** Each had only one copy that was known to be whole.
 
-**Fix.** `roster.mirror` stands in for `roster`, and a start mends either. The mirror is removed before a new roster is saved, so it never holds another roster than the file.
+**Fix.**
 
-**Test.** `either_copy_stands_in_for_the_other_and_a_deleted_roster_stays_gone` in `crates/rhizome-store/src/tests/given_roster.rs`.
+- A record counts only once it is synced in the log and in its mirror. The two syncs overlap. So the mirror has all that a client has seen, and the note of a clean stop and the search of the log's last slots are gone.
+  The mirror used to show which batch had counted. The unsynced file `deliveries.counted` now does, so that damage to both copies is not taken for a torn batch.
+  Syncing the two in turn would have needed no such file, and would have added a whole sync to each delivery.
+- `roster.mirror` stands in for `roster`, and a start mends either. The mirror is removed before a new roster is saved, so it never holds another roster than the file.
+- A signer's record has two copies, which it syncs in turn.
 
-**Cost.** Three more syncs for each `PUT /v1/roster`.
+**Test.** `after_a_power_loss_a_bad_sector_in_either_copy_loses_nothing_that_a_client_has_seen` in `crates/rhizome-store/src/tests/damage.rs`, `either_copy_stands_in_for_the_other_and_a_deleted_roster_stays_gone` in `given_roster.rs` beside it,
+and `either_copy_stands_in_for_the_other_and_a_record_with_only_the_first_opens` in `crates/rhizome-node/src/signer/record.rs`.
+
+**Cost.** A record waits for the slower of two syncs, and fails if either does. A signer syncs twice for each block, and a `PUT /v1/roster` three times more.
+A node still does not start if both copies are hit, or if an earlier release crashed and left the bad sector.

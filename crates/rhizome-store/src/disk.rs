@@ -19,9 +19,6 @@ pub const LOG: &str = "deliveries.log";
 
 pub const MIRROR: &str = "deliveries.mirror";
 
-/// Says where the mirror's records end. It exists only from a clean stop to the next start.
-pub const STOPPED: &str = "deliveries.stopped";
-
 /// Ends the name of a file that is to replace another.
 pub const NEW: &str = ".new";
 const PAGE: usize = 4096;
@@ -283,12 +280,7 @@ impl Disk for Directory {
         self.names.change(name, kind, |path| match fs::remove_file(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
-        })?;
-        // A check of the file system may bring the damaged note back. An empty spare goes on hiding it.
-        if name == STOPPED && self.names.has_moved_on(name) {
-            self.open(name)?;
-        }
-        Ok(())
+        })
     }
 
     fn sync_dir(&self, dir: &str) -> io::Result<()> {

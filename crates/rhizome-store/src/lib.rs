@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! deliveries.log, deliveries.mirror   what was delivered, missed, signed, disputed, pruned and cut off, and the last roster
-//! deliveries.stopped                  the node stopped cleanly, so the mirror has every record
+//! deliveries.counted                  a hint at how far both copies reach
 //! reserve                             space for rewriting the log on a full disk
 //! blocks/HEIGHT                       a block's bytes and manifests
 //! blocks/HEIGHT-HASH                  the same for a block that was asked for by hash, or inherited
@@ -465,12 +465,8 @@ impl Store {
         self.gaps.load(Ordering::Relaxed)
     }
 
-    /// The work on the log that nobody waits for: syncing its mirror, and making room in it.
+    /// The work on the log that nobody waits for: making room in it.
     pub fn tidy(&self) -> io::Result<()> {
-        let mirror = self.log.lock().take_unsynced_mirror();
-        if let Some(mirror) = mirror {
-            mirror.sync().inspect_err(|_| self.log.lock().distrust())?;
-        }
         self.make_room(&mut self.log.lock())?;
         // The next block would have to do this, and reports it if it fails.
         let _ = self.reserve.keep(&*self.disk);
@@ -486,11 +482,6 @@ impl Store {
             draft.sync()
         });
         written.and(self.disk.remove(&name))
-    }
-
-    /// Ends the store's life. The next start can then do with the mirror alone.
-    pub fn close(&self) -> io::Result<()> {
-        self.log.lock().close(&*self.disk)
     }
 
     fn commit<T>(&self, decide: impl FnOnce(&mut Staged) -> T) -> io::Result<T> {

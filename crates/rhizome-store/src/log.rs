@@ -1,16 +1,17 @@
 //! The log's two files.
 //!
-//! A record counts once it is synced in the first. The second is a mirror, synced off the critical
-//! path. With one copy, damage to the newest record would look just like a write that was torn
-//! before anyone heard of it, and a block would be delivered twice.
+//! A record counts once it is synced in both, so either can stand in for the other. The two syncs overlap. With one copy,
+//! damage to the newest record would look just like a write that was torn before anyone heard of it, and a block would be
+//! delivered twice.
 //!
 //! Several records may share a sync, and a loss of power during it can keep any of them. Each says
-//! how many of its batch come before it, so that such a hole is not taken for damage.
+//! how many of its batch come before it, so that such a hole is not taken for damage. A third file notes the last record
+//! that has counted, so that damage is not taken for such a hole. That note is never synced, and may be behind.
 //!
 //! A copy over an open file keeps its inode. So a batch counts only if the slots around it still hold what
 //! this process wrote. If they do not, both files are written anew from memory.
 //!
-//! A file that cannot be read is done without, but only if the other is known to have every record.
+//! A file that cannot be read is done without, but only if the other is whole.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -20,12 +21,19 @@ use std::sync::Arc;
 use tracing::warn;
 
 use super::OpenError;
-use super::disk::{Disk, Writable};
-pub use super::disk::{LOG, MIRROR, STOPPED};
+use super::disk::{Disk, Pending, Writable};
+pub use super::disk::{LOG, MIRROR};
 use super::record::{Label, LogId, Record, SLOT};
 
 /// More than a log grows to, with a cut-off and evidence for every member of the largest roster.
 const MAX_LOG_BYTES: usize = 1 << 30;
+
+/// Holds the index of a record that has counted, and its complement.
+const COUNTED: &str = "deliveries.counted";
+/// In earlier formats a record counted before it went to the mirror.
+const BOTH_SYNCED_FROM: u32 = 10;
+/// In those formats, a clean stop noted here where the mirror's records end.
+const STOPPED: &str = "deliveries.stopped";
 
 /// Writes records to both files.
 pub struct Log {
@@ -55,14 +63,13 @@ pub enum Spare {
 }
 
 struct Files {
-    log: Box<dyn Writable>,
-    mirror: Arc<dyn Writable>,
+    log: Arc<dyn Writable>,
+    mirror: Box<dyn Writable>,
     /// Where the next record goes. From here on the files are zeros, written in advance so
     /// that an append changes no metadata and needs no free space.
     end: usize,
     /// The slot before `end`.
     last_slot: Vec<u8>,
-    mirror_synced: bool,
 }
 
 impl Files {
@@ -70,7 +77,7 @@ impl Files {
     fn holding(log: Box<dyn Writable>, mirror: Box<dyn Writable>, bytes: &[u8]) -> Self {
         let end = end_of(bytes);
         let last_slot = bytes[end - SLOT..end].to_vec();
-        Self { log, mirror: mirror.into(), end, last_slot, mirror_synced: true }
+        Self { log: log.into(), mirror, end, last_slot }
     }
 }
 
@@ -105,13 +112,11 @@ impl Log {
 
     /// Reads the records, and makes them durable if it can do so in place.
     pub fn open(disk: &dyn Disk, label: Label, spare_slots: usize) -> io::Result<Opened> {
-        let ([mirror, log], unreadable) = read_both(disk)?;
-        let (records, sound) = merge(&mirror, &log, label);
-        // Without one of the files, the next start needs the note too, unless a rewrite comes first.
-        if unreadable.is_none() {
-            disk.remove(STOPPED)?;
-        }
-        let files = unreadable.map_or_else(|| settle(disk, &log, &mirror, sound), Err);
+        let counted = read_counted(disk);
+        let ([mirror, log], unreadable) = read_both(disk, counted)?;
+        let (records, sound) = merge(&mirror, &log, label, counted);
+        let has_counted = records.last().is_none_or(|last| last.index == counted);
+        let files = unreadable.map_or_else(|| settle(disk, &log, &mirror, sound, has_counted), Err);
         disk.sync_dir("")?;
         let (files, doubt) = match files {
             Ok(files) => (files, None),
@@ -123,8 +128,9 @@ impl Log {
 
     /// The records that a start would find. It writes nothing.
     pub fn peek(disk: &dyn Disk, label: Label) -> io::Result<Vec<Record>> {
-        let ([mirror, log], _) = read_both(disk)?;
-        Ok(merge(&mirror, &log, label).0)
+        let counted = read_counted(disk);
+        let ([mirror, log], _) = read_both(disk, counted)?;
+        Ok(merge(&mirror, &log, label, counted).0)
     }
 
     /// Whether [`Self::rewrite`] must come before the next record.
@@ -172,6 +178,7 @@ impl Log {
         let (log, mirror) = (disk.open(LOG)?, disk.open(MIRROR)?);
         disk.remove(STOPPED)?;
         disk.sync_dir("")?;
+        note_counted(disk, records);
         self.len = bytes.len();
         self.files = Some(Files::holding(log, mirror, &bytes));
         Ok(())
@@ -191,36 +198,20 @@ impl Log {
         let expected = [&files.last_slot, &slots, spare].concat();
         let check = |name| check_unchanged(disk, name, start, &expected);
         files.log.write_at(files.end, &slots)?;
-        files.log.sync()?;
-        check(LOG)?;
-        match files.mirror.write_at(files.end, &slots).and_then(|()| check(MIRROR)) {
-            Ok(()) => {
-                let last_slot = expected[slots.len()..][..SLOT].to_vec();
-                self.files = Some(Files { end, last_slot, mirror_synced: false, ..files })
-            }
-            Err(error) => warn!(%error, "cannot write the log's mirror"),
-        }
+        let log = Arc::clone(&files.log);
+        let mut log_sync = Pending::start(disk, move || log.sync());
+        let mirrored = files.mirror.write_at(files.end, &slots).and_then(|()| files.mirror.sync());
+        log_sync.finish().and(mirrored)?;
+        [LOG, MIRROR].into_iter().try_for_each(check)?;
+        note_counted(disk, batch);
+        let last_slot = expected[slots.len()..][..SLOT].to_vec();
+        self.files = Some(Files { end, last_slot, ..files });
         Ok(())
-    }
-
-    /// The mirror, if it needs a sync. The caller does that, so that the log is free meanwhile, and
-    /// must [`distrust`](Self::distrust) the files if it fails.
-    pub fn take_unsynced_mirror(&mut self) -> Option<Arc<dyn Writable>> {
-        let files = self.files.as_mut().filter(|files| !files.mirror_synced)?;
-        files.mirror_synced = true;
-        Some(files.mirror.clone())
     }
 
     /// Marks both files as unreliable, so that the log rewrites them before the next record.
     pub fn distrust(&mut self) {
         self.files = None;
-    }
-
-    /// Notes that the mirror has every record, if it has. No record may follow.
-    pub fn close(&mut self, disk: &dyn Disk) -> io::Result<()> {
-        let Some(files) = self.files.take() else { return Ok(()) };
-        files.mirror.sync()?;
-        disk.replace(STOPPED, &(files.end as u64).to_le_bytes())
     }
 }
 
@@ -231,11 +222,11 @@ pub fn id_of(labels: &[Label]) -> Option<LogId> {
 }
 
 /// Every record that either file has, in order, and whether the files are free of damage.
-fn merge(mirror: &[u8], log: &[u8], label: Label) -> (Vec<Record>, bool) {
+fn merge(mirror: &[u8], log: &[u8], label: Label, mut counted: u64) -> (Vec<Record>, bool) {
     let owner = label.owner();
     let mut records = BTreeMap::new();
     let mut sound = log.starts_with(&label.encode());
-    let (mut mirrored, mut last_batch) = (0, 0..0);
+    let (follows_the_log, mut last_batch) = (is_of_earlier_format(mirror), 0..0);
     for (name, bytes) in [(MIRROR, mirror), (LOG, log)] {
         let used = bytes.chunks(SLOT).skip(1).filter(|slot| slot.iter().any(|&byte| byte != 0));
         let (read, unreadable): (Vec<_>, Vec<_>) =
@@ -246,16 +237,17 @@ fn merge(mirror: &[u8], log: &[u8], label: Label) -> (Vec<Record>, bool) {
         }
         for (record, before) in read.into_iter().flatten() {
             let index = record.index;
-            match name {
-                MIRROR => mirrored = index,
-                _ => last_batch = index.saturating_sub(before.into())..index,
+            if name == MIRROR && follows_the_log {
+                counted = index;
+            }
+            if index >= last_batch.end {
+                last_batch = index.saturating_sub(before.into())..index;
             }
             records.insert(index, record);
         }
     }
-    // A batch goes to the mirror only after its sync. So if the last one has a hole, and the
-    // mirror has nothing beyond that, nobody has heard of what follows the hole.
-    let hole = last_batch.find(|index| *index > mirrored && !records.contains_key(index));
+    // If the last batch has a hole and has not counted, nobody has heard of what follows the hole.
+    let hole = last_batch.find(|index| *index > counted && !records.contains_key(index));
     if let Some(hole) = hole {
         let dropped = records.split_off(&hole);
         warn!(records = dropped.len(), "dropped the rest of a torn batch");
@@ -268,27 +260,65 @@ fn merge(mirror: &[u8], log: &[u8], label: Label) -> (Vec<Record>, bool) {
 /// then alike.
 ///
 /// A killed process may have left writes that are not durable yet. Worse, what a failed sync did not write
-/// stays readable, and no later sync writes it. Only one file can have such a record, so whatever the
-/// files differ in is written again.
-fn settle(disk: &dyn Disk, log: &[u8], mirror: &[u8], is_sound: bool) -> io::Result<Option<Files>> {
+/// stays readable, and no later sync writes it. Unless the last record `has_counted`, its batch may be such a write in both
+/// files. So that is written again, and so is whatever the files differ in.
+fn settle(
+    disk: &dyn Disk,
+    log: &[u8],
+    mirror: &[u8],
+    is_sound: bool,
+    has_counted: bool,
+) -> io::Result<Option<Files>> {
     let same = log.chunks(SLOT).zip(mirror.chunks(SLOT)).take_while(|(a, b)| a == b).count() * SLOT;
     let write_again = |name, bytes: &[u8]| -> io::Result<_> {
         if bytes.is_empty() {
             return Ok(None);
         }
         let (file, end) = (disk.open(name)?, end_of(bytes));
-        if same < end {
-            file.write_at(same, &bytes[same..end])?;
+        let start = if has_counted { same } else { same.min(start_of_last_batch(&bytes[..end])) };
+        if start < end {
+            file.write_at(start, &bytes[start..end])?;
         }
         file.sync()?;
         Ok(Some(file))
     };
-    // A torn batch must not reach the mirror, where it would look like damage.
-    let is_behind = is_sound && mirror.len() == log.len() && end_of(mirror) <= same;
-    let log_file = write_again(LOG, log)?;
-    let mirror_file = write_again(MIRROR, if is_behind { log } else { mirror })?;
+    let [behind, ahead] = if end_of(mirror) <= end_of(log) { [mirror, log] } else { [log, mirror] };
+    let is_behind = is_sound && mirror.len() == log.len() && end_of(behind) <= same;
+    let log_file = write_again(LOG, if is_behind { ahead } else { log })?;
+    let mirror_file = write_again(MIRROR, if is_behind { ahead } else { mirror })?;
     let files = log_file.zip(mirror_file).filter(|_| is_behind);
-    Ok(files.map(|(log_file, mirror_file)| Files::holding(log_file, mirror_file, log)))
+    Ok(files.map(|(log_file, mirror_file)| Files::holding(log_file, mirror_file, ahead)))
+}
+
+/// Where the batch of the last of these slots begins, or 0 if that slot cannot tell.
+fn start_of_last_batch(slots: &[u8]) -> usize {
+    let len = last_record(slots).map(|(_, before)| (usize::from(before) + 1) * SLOT);
+    len.map_or(0, |len| slots.len().saturating_sub(len))
+}
+
+/// The record in a file's last used slot, and how many of its batch come before it.
+fn last_record(bytes: &[u8]) -> Option<(Record, u16)> {
+    let mut slots = bytes[..end_of(bytes)].chunks(SLOT);
+    let owner = Label::decode(slots.next()?)?.owner();
+    Record::decode_in_batch(slots.next_back()?, &owner)
+}
+
+fn is_of_earlier_format(bytes: &[u8]) -> bool {
+    bytes.get(..SLOT).and_then(Label::decode).is_some_and(|label| label.format < BOTH_SYNCED_FROM)
+}
+
+/// Notes that these records have counted. A failure only leaves the note behind.
+fn note_counted(disk: &dyn Disk, records: &[Record]) {
+    let index = records.last().map_or(0, |last| last.index);
+    let note = [index, !index].map(u64::to_le_bytes);
+    let _ = disk.open(COUNTED).and_then(|file| file.write_at(0, note.as_flattened()));
+}
+
+fn read_counted(disk: &dyn Disk) -> u64 {
+    match *disk.read(COUNTED, 16).unwrap_or_default().as_chunks().0 {
+        [index, check] if index == check.map(|byte| !byte) => u64::from_le_bytes(index),
+        _ => 0,
+    }
 }
 
 /// Fails if a file has other bytes than `expected` at `offset`. A read that fails shows nothing.
@@ -301,19 +331,19 @@ fn check_unchanged(disk: &dyn Disk, name: &str, offset: usize, expected: &[u8]) 
 }
 
 /// The mirror and the log, and the error if one of them had to be done without.
-fn read_both(disk: &dyn Disk) -> io::Result<([Vec<u8>; 2], Option<io::Error>)> {
+fn read_both(disk: &dyn Disk, counted: u64) -> io::Result<([Vec<u8>; 2], Option<io::Error>)> {
     let (both, error) = match [MIRROR, LOG].map(|name| read(disk, name, MAX_LOG_BYTES)) {
         [Ok(mirror), Ok(log)] => return Ok(([mirror, log], None)),
-        // The mirror has no record before the log has it.
-        [Err(error), Ok(log)] if is_whole(&log) => ([Vec::new(), log], error),
-        [Ok(mirror), Err(error)] if is_whole(&mirror) => {
-            let records = &mirror[..end_of(&mirror)];
-            let Some(later) = read_later(disk, records) else {
+        [Err(error), Ok(log)] if is_whole(&log, counted) => ([Vec::new(), log], error),
+        [Ok(mirror), Err(error)] if is_whole(&mirror, counted) => {
+            let end = (end_of(&mirror) as u64).to_le_bytes();
+            if is_of_earlier_format(&mirror)
+                && !disk.read(STOPPED, SLOT).is_ok_and(|noted| noted == end)
+            {
                 let why = format!("{error}, and {MIRROR} may lack its last records");
                 return Err(io::Error::new(error.kind(), why));
-            };
-            let log = [records, &later].concat();
-            ([mirror, log], error)
+            }
+            ([mirror, Vec::new()], error)
         }
         [Err(error), _] | [_, Err(error)] => return Err(error),
     };
@@ -321,32 +351,14 @@ fn read_both(disk: &dyn Disk) -> io::Result<([Vec<u8>; 2], Option<io::Error>)> {
     Ok((both, Some(error)))
 }
 
-/// The slots that follow the mirror's in a log that cannot be read whole, if they can be known.
-fn read_later(disk: &dyn Disk, mirrored: &[u8]) -> Option<Vec<u8>> {
-    let end = mirrored.len();
-    if disk.read(STOPPED, SLOT).is_ok_and(|noted| noted == (end as u64).to_le_bytes()) {
-        return Some(Vec::new());
-    }
-    let slot_at = |at: usize| disk.read_parts(LOG, slice::from_ref(&(at..at + SLOT))).ok();
-    // The files differ in where their records are if a rewrite was cut short.
-    slot_at(end - SLOT).filter(|last| mirrored.ends_with(last) && last.len() == SLOT)?;
-    let mut later = Vec::new();
-    loop {
-        let slot = slot_at(end + later.len())?;
-        if end_of(&slot) == 0 {
-            return Some(later);
-        }
-        later.extend(slot);
-    }
-}
-
-/// Whether a file has a label, and intact records in all the slots that it uses.
-fn is_whole(bytes: &[u8]) -> bool {
+/// Whether a file has a label, and intact records in all the slots that it uses, up to one that has `counted`.
+fn is_whole(bytes: &[u8], counted: u64) -> bool {
     let mut slots = bytes[..end_of(bytes)].chunks(SLOT);
     let Some(owner) = slots.next().and_then(Label::decode).map(|label| label.owner()) else {
         return false;
     };
     slots.all(|slot| Record::decode_in_batch(slot, &owner).is_some())
+        && last_record(bytes).map_or(0, |(last, _)| last.index) >= counted
 }
 
 /// Where the last slot that is in use ends.

@@ -82,10 +82,6 @@ impl Names {
         self.numbered(name, self.number(name))
     }
 
-    pub fn has_moved_on(&self, name: &str) -> bool {
-        self.number(name) > 0
-    }
-
     /// The name for which an entry of a directory stands, unless that has moved on from it.
     pub fn name_of<'a>(&self, dir: &str, entry: &'a str) -> Option<&'a str> {
         let (name, number) = parse(entry);

@@ -1,17 +1,17 @@
 //! What a signer has signed: the 64 highest heights, each with its block's hash.
 //!
 //! ```text
-//! 64 slots of: height 8, big-endian | hash 32 | checksum 24
+//! twice, 64 slots of: height 8, big-endian | hash 32 | checksum 24
 //! ```
 //!
 //! Invariants:
 //! - Every height that was ever signed is in a slot, or below all of them. So a new height takes the lowest's slot.
 //! - A block is synced here before it is signed.
-//! - A write changes one slot, and so one sector. It needs one sync, and no rename.
-//! - One bad slot fails the whole file, since it may have held any height.
+//! - The two copies lie in different pages and are synced in turn, so a loss of power tears at most one.
+//! - One bad slot fails its whole copy, since it may have held any height. Earlier releases wrote only the first copy.
 
 use std::fs::{File, Metadata, OpenOptions, TryLockError};
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 
@@ -22,6 +22,8 @@ use crate::SignError;
 /// Four times the blocks that a node may have in hand, and so may ask for again after a crash.
 const SLOTS: usize = 64;
 const SLOT_BYTES: usize = 64;
+const COPY_BYTES: usize = SLOTS * SLOT_BYTES;
+const COPIES: [u64; 2] = [0, COPY_BYTES as u64];
 /// Stands for the unknown block at the height that the operator gave.
 const NO_BLOCK: BlockHash = BlockHash([0; 32]);
 
@@ -83,9 +85,17 @@ impl SignerRecord {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(RecordError::Lost),
             file => lock(file?)?,
         };
-        let mut bytes = Vec::new();
-        (&file).take((SLOTS * SLOT_BYTES + 1) as u64).read_to_end(&mut bytes)?;
-        Self::synced((file, path), network, parse(&bytes, &network).ok_or(RecordError::Lost)?)
+        let read = |start| {
+            let mut bytes = [0; COPY_BYTES];
+            match file.read_exact_at(&mut bytes, start) {
+                Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error.into()),
+                read => read.ok().and_then(|()| parse(&bytes, &network)).ok_or(RecordError::Lost),
+            }
+        };
+        match COPIES.map(read) {
+            [Ok(slots), _] | [_, Ok(slots)] => Self::synced((file, path), network, slots),
+            [Err(RecordError::Lost), Err(error)] | [Err(error), _] => Err(error),
+        }
     }
 
     /// A signer that was killed may have left its last slot in the system's cache alone.
@@ -122,8 +132,10 @@ impl SignerRecord {
 
     fn sync(&mut self) -> io::Result<()> {
         if self.is_unsynced {
-            self.file.write_all_at(&encode(&self.slots, &self.network), 0)?;
-            self.file.sync_data()?;
+            for start in COPIES {
+                self.file.write_all_at(&encode(&self.slots, &self.network), start)?;
+                self.file.sync_data()?;
+            }
             // A file that has been deleted, moved or replaced takes writes which no start will find.
             if !self.is_at_its_path()? {
                 return Err(io::Error::other(
@@ -202,6 +214,24 @@ mod tests {
             signed.extend(expected.map(|()| (height, hash)));
         }
         assert!(signed.len() > 3 * SLOTS);
+    }
+
+    #[test]
+    fn either_copy_stands_in_for_the_other_and_a_record_with_only_the_first_opens() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, signed) = (dir.path().join("record"), BlockHash::of(b"signed"));
+        SignerRecord::create(&path, [1; 32], 0).unwrap().note(1, signed).unwrap();
+        let file = OpenOptions::new().write(true).open(&path).unwrap();
+        let tear = |sector: u64| file.write_all_at(&[7; 100], sector * 512).unwrap();
+        let answer = || SignerRecord::open(&path, [1; 32]).unwrap().note(1, BlockHash::of(b""));
+        file.set_len(COPIES[1]).unwrap();
+        assert_eq!(answer(), Err(SignError::Conflict(signed)));
+        for sector in 0..16 {
+            tear(sector);
+            assert_eq!(answer(), Err(SignError::Conflict(signed)));
+        }
+        [0, 8].into_iter().for_each(tear);
+        assert!(matches!(SignerRecord::open(&path, [1; 32]), Err(RecordError::Lost)));
     }
 
     #[test]

@@ -305,10 +305,9 @@ fn power_loss_while_threads_deliver_side_by_side_neither_repeats_nor_loses_a_del
 #[test]
 fn a_mirror_whose_sync_failed_is_written_again() {
     let (disk, store) = delivered([]);
+    disk.fail_after(3, Failure::Once);
+    store.prune(1).unwrap_err();
     store.prune(1).unwrap();
-    disk.fail_after(0, Failure::Once);
-    store.tidy().unwrap_err();
-    store.tidy().unwrap();
     disk.lose_power(Survivors::None);
     disk.tamper(LOG, Vec::clear);
     assert_eq!(story(&open(&disk)), "gap(1-1)");
@@ -331,9 +330,30 @@ fn a_record_whose_sync_failed_is_not_shown_after_a_restart_on_a_full_disk() {
 }
 
 #[test]
+fn a_record_whose_syncs_both_failed_is_durable_once_a_restart_shows_it() {
+    use crate::Disk;
+
+    let ((disk, store), mut witness) = (delivered([1]), Witness::default());
+    let before = disk.backup();
+    store.prune(5).unwrap();
+    for name in [LOG, crate::log::MIRROR] {
+        let file = before.open(name).unwrap();
+        file.write_at(0, &disk.read(name, usize::MAX).unwrap()).unwrap();
+        before.fail_after(0, Failure::Once);
+        file.sync().unwrap_err();
+    }
+    before.set_full(true);
+    assert_eq!(story(&open(&before)), "1 gap(2-5)");
+    witness.look(&open(&before));
+    before.lose_power(Survivors::None);
+    witness.look(&open(&before));
+}
+
+#[test]
 fn a_full_disk_records_a_cut_off_although_the_power_went_before_the_mirror_was_synced() {
     let (disk, store) = delivered([1]);
-    store.prune(1).unwrap();
+    disk.fail_after(3, Failure::Once);
+    store.prune(1).unwrap_err();
     disk.lose_power(Survivors::None);
     disk.set_full(true);
     let cut_off = CutOff { key: [9; 32].into(), reason: "bad piece".into(), bad_pieces: 1 };
@@ -358,7 +378,7 @@ fn a_torn_batch_voids_no_cursor_although_the_disk_is_too_full_to_rewrite_the_log
 #[test]
 fn a_signing_that_fails_for_certain_is_never_found_after_a_restart() {
     let mut outcomes = BTreeSet::new();
-    for (at, failure) in (0..8).flat_map(|at| [(at, Failure::Once), (at, Failure::Forever)]) {
+    for (at, failure) in (0..12).flat_map(|at| [(at, Failure::Once), (at, Failure::Forever)]) {
         let ((disk, store), block) = (delivered([]), TestBlock::at(1));
         disk.fail_after(at, failure);
         let is_signed = store.sign(&block.header, &block.bytes).is_ok();

@@ -209,31 +209,43 @@ fn a_block_that_can_be_read_after_a_failed_repair_is_durable() {
 }
 
 #[test]
-fn a_bad_sector_in_either_copy_of_the_log_changes_nothing_after_a_clean_stop() {
+fn a_bad_sector_in_either_copy_of_the_log_changes_nothing() {
     for (name, slot) in [LOG, MIRROR].into_iter().flat_map(|name| (0..7).map(move |at| (name, at)))
     {
         let (disk, store) = delivered(1..=3);
-        store.close().unwrap();
         disk.spoil_sectors(name, slot * SLOT..(slot + 1) * SLOT);
         assert_eq!(entries(&open(&disk), None), entries(&store, None));
         assert_eq!(disk.read(LOG, usize::MAX).unwrap(), disk.read(MIRROR, usize::MAX).unwrap());
     }
 }
 
-/// The mirror lacks the last record, which a client has seen.
 #[test]
-fn after_a_crash_a_bad_sector_in_the_log_stops_the_start_only_if_it_may_hide_a_record() {
-    let starts = (0..7).map(|slot| {
-        let (disk, store) = delivered(1..=3);
-        store.close().unwrap();
-        let store = open(&disk);
-        store.record(|changes| changes.prune(9, 9)).unwrap();
-        disk.lose_power(Survivors::None);
-        disk.spoil_sectors(LOG, slot * SLOT..(slot + 1) * SLOT);
-        let started = try_open(&disk).map(|(again, _)| entries(&again, None));
-        started.map(|again| assert_eq!(again, entries(&store, None))).is_ok()
-    });
-    assert_eq!(Vec::from_iter(starts), [true, true, true, false, false, false, true]);
+fn after_a_power_loss_a_bad_sector_in_either_copy_loses_nothing_that_a_client_has_seen() {
+    for (name, slot) in [LOG, MIRROR].into_iter().flat_map(|name| (0..7).map(move |at| (name, at)))
+    {
+        for steps in 0..7 {
+            let (disk, store) = delivered(1..=3);
+            disk.fail_after(steps, Failure::Forever);
+            assert_eq!(store.prune(9).is_ok(), steps >= 4);
+            disk.lose_power(Survivors::None);
+            disk.heal();
+            disk.spoil_sectors(name, slot * SLOT..(slot + 1) * SLOT);
+            let seen = entries(&store, None).unwrap();
+            assert!(entries(&open(&disk), None).unwrap().starts_with(&seen));
+        }
+    }
+}
+
+#[test]
+fn a_mirror_of_format_9_stands_in_for_the_log_only_after_a_clean_stop() {
+    let (disk, label) = (FakeDisk::default(), Label::new([1; 32], [2; 32].into()));
+    let (old, _) =
+        Store::open(disk.clone(), Label { format: 9, ..label }, HISTORY, [0; 32]).unwrap();
+    TestBlock::at(1).deliver(&old).unwrap();
+    disk.spoil_sectors(LOG, SLOT..2 * SLOT);
+    assert!(try_open(&disk).is_err());
+    disk.replace("deliveries.stopped", &(2 * SLOT as u64).to_le_bytes()).unwrap();
+    assert_eq!(story(&open(&disk)), "1");
 }
 
 /// The first start cannot write a new log in the place of the one with the bad sector.
@@ -241,7 +253,6 @@ fn after_a_crash_a_bad_sector_in_the_log_stops_the_start_only_if_it_may_hide_a_r
 fn a_start_that_fails_does_not_make_the_next_one_distrust_the_mirror() {
     for slot in 0..7 {
         let (disk, store) = delivered(1..=3);
-        store.close().unwrap();
         disk.remove("reserve").unwrap();
         disk.spoil_sectors(LOG, slot * SLOT..(slot + 1) * SLOT);
         disk.set_full(true);

@@ -50,8 +50,8 @@ fn no_file_goes_before_its_pruning_is_durable_wherever_a_full_disk_loses_power()
 #[test]
 fn a_file_that_could_not_be_removed_goes_with_the_next_pruning() {
     let (disk, store) = delivered(1..=3);
-    // The record takes two writes and a sync.
-    disk.fail_after(3, Failure::Once);
+    // The record takes two writes, two syncs, and two operations for its note.
+    disk.fail_after(6, Failure::Once);
     store.prune(1).unwrap();
     assert_eq!(disk.list("blocks").unwrap().len(), 3);
     store.prune(2).unwrap();

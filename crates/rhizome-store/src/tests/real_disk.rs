@@ -103,13 +103,12 @@ fn damage(path: &Path) {
 
 #[test]
 fn a_store_goes_on_and_forgets_no_delivery_whichever_inode_is_damaged() {
-    let logs = ["log", "mirror", "stopped", "log.new"].map(|end| format!("deliveries.{end}"));
+    let logs = ["log", "mirror", "counted", "log.new"].map(|end| format!("deliveries.{end}"));
     let others = ["reserve", "blocks", "blocks/1", "blocks/2", "evidence", "entered"];
     for name in logs.iter().map(String::as_str).chain(others) {
         let dir = tempfile::tempdir().unwrap();
         let store = try_open(dir.path()).unwrap();
         TestBlock::at(1).deliver(&store).unwrap();
-        store.close().unwrap();
         damage(&dir.path().join(name));
 
         let store = try_open(dir.path()).expect(name);
@@ -141,13 +140,23 @@ fn a_spare_name_outlasts_the_repair_of_the_first_and_has_a_spare_itself() {
     assert_eq!(disk().read("blocks/7", 9).unwrap(), b"third");
 }
 
-/// After a crash the mirror may lack the last records, which would then be delivered again.
 #[test]
 fn a_log_whose_inode_is_damaged_is_not_taken_for_a_missing_one() {
-    let dir = tempfile::tempdir().unwrap();
-    TestBlock::at(1).deliver(&try_open(dir.path()).unwrap()).unwrap();
-    damage(&dir.path().join("deliveries.log"));
-    assert!(try_open(dir.path()).is_err() && try_open(dir.path()).is_err());
+    for is_mirror_old in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let store = try_open(dir.path()).unwrap();
+        TestBlock::at(1).deliver(&store).unwrap();
+        let old = fs::read(dir.path().join(MIRROR)).unwrap();
+        TestBlock::at(2).deliver(&store).unwrap();
+        if is_mirror_old {
+            fs::write(dir.path().join(MIRROR), old).unwrap();
+        }
+        damage(&dir.path().join(LOG));
+        for _ in 0..2 {
+            let delivered = try_open(dir.path()).ok().map(|store| story(&store));
+            assert_eq!(delivered.as_deref(), (!is_mirror_old).then_some("1 2"));
+        }
+    }
 }
 
 /// Runs a store while a name cannot be used. Then its contents come back, as `fsck` often has them do.
@@ -174,31 +183,6 @@ fn blocks_and_evidence_come_back_when_their_inodes_are_mended() {
         let store = try_open(dir.path()).unwrap();
         (1..=2).for_each(|height| TestBlock::at(height).assert_held(&store));
         assert_eq!(store.disk.read("evidence/case", 9).expect(name), b"proof");
-    }
-}
-
-/// The crash takes block 2's record from the mirror, which then ends just where the old note says.
-#[test]
-fn the_note_of_an_earlier_stop_does_not_count_when_its_inode_is_mended() {
-    for stops_meanwhile in [false, true] {
-        let dir = tempfile::tempdir().unwrap();
-        let store = try_open(dir.path()).unwrap();
-        TestBlock::at(1).deliver(&store).unwrap();
-        store.close().unwrap();
-        let mirror = fs::read(dir.path().join("deliveries.mirror")).unwrap();
-        while_damaged(dir.path(), "deliveries.stopped", |store| {
-            if stops_meanwhile {
-                store.close().unwrap();
-                TestBlock::at(2).deliver(&try_open(dir.path()).unwrap()).unwrap();
-            } else {
-                TestBlock::at(2).deliver(store).unwrap();
-            }
-        });
-        fs::write(dir.path().join("deliveries.mirror"), mirror).unwrap();
-        damage(&dir.path().join("deliveries.log"));
-
-        let delivered = try_open(dir.path()).ok().map(|store| story(&store));
-        assert_eq!(delivered, None, "the store has forgotten block 2");
     }
 }
 

@@ -112,27 +112,24 @@ fn deliver(store: &Store, height: u64) -> io::Result<()> {
 }
 
 #[test]
-fn a_delivery_waits_for_two_syncs_in_a_row_and_never_for_the_mirror() {
+fn a_delivery_waits_for_two_syncs_in_a_row_since_the_mirrors_overlaps() {
     let (_, gate, store) = gated_store();
     thread::scope(|scope| {
-        scope.spawn(|| store.prune(1).and_then(|()| store.tidy()));
-        gate.expect(&[LOG]);
-        gate.release(LOG);
-        gate.expect(&[MIRROR]);
-
         let delivery = scope.spawn(|| {
             (0..3).for_each(|index| store.write_ahead(2, &[TestBlock::at(2).chunk(index)]));
             deliver(&store, 2)
         });
-        gate.expect(&["blocks", "blocks/2", "blocks/2", MIRROR]);
+        gate.expect(&["blocks", "blocks/2", "blocks/2"]);
         gate.release("blocks");
         gate.expect(&[LOG, MIRROR]);
-        assert_eq!(story(&store), "gap(1-1)");
         gate.release(LOG);
+        gate.expect(&[MIRROR]);
+        assert_eq!(story(&store), "");
+        gate.release(MIRROR);
         gate.until(|| delivery.is_finished());
         gate.open();
     });
-    assert_eq!(story(&store), "gap(1-1) 2");
+    assert_eq!(story(&store), "2");
 }
 
 #[test]
@@ -144,9 +141,9 @@ fn blocks_that_are_ready_during_a_sync_of_the_log_share_the_next_and_fail_with_i
             let threads = [1, 2, 3, 4].map(|height| {
                 let thread = scope.spawn(move || deliver(store, height));
                 let file = format!("blocks/{height}");
-                gate.expect(&["blocks", &file, LOG][..if height == 1 { 2 } else { 3 }]);
+                gate.expect(&["blocks", &file, LOG, MIRROR][..if height == 1 { 2 } else { 4 }]);
                 gate.release("blocks");
-                gate.expect(&[LOG]);
+                gate.expect(&[LOG, MIRROR]);
                 gate.until(|| store.commits.waiting_records() as u64 == height - 1);
                 thread
             });
@@ -154,11 +151,11 @@ fn blocks_that_are_ready_during_a_sync_of_the_log_share_the_next_and_fail_with_i
                 disk.fail_after(0, Failure::Once);
                 gate.open();
             } else {
-                gate.release(LOG);
+                gate.release("deliveries");
                 gate.until(|| threads[0].is_finished());
-                gate.expect(&[LOG]);
+                gate.expect(&[LOG, MIRROR]);
                 assert_eq!(story(store), "1");
-                gate.release(LOG);
+                gate.release("deliveries");
                 gate.until(|| threads.iter().all(|thread| thread.is_finished()));
                 gate.open();
             }
@@ -176,7 +173,7 @@ fn a_change_that_a_staged_record_makes_needless_is_not_done_until_that_is_durabl
     let (disk, gate, store) = gated_store();
     thread::scope(|scope| {
         let first = scope.spawn(|| store.prune(1));
-        gate.expect(&[LOG]);
+        gate.expect(&[LOG, MIRROR]);
         let second = store.record(|changes| {
             changes.prune(1, 1);
             disk.fail_after(0, Failure::Once);

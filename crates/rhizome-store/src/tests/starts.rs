@@ -66,8 +66,6 @@ fn no_error_makes_a_start_miss_a_file() {
     store.remember_released(4).unwrap();
     store.remember_given_position().unwrap();
     assert_a_start_fails_or_concludes_alike(&disk);
-    store.close().unwrap();
-    assert_a_start_fails_or_concludes_alike(&disk);
 }
 
 #[test]

@@ -267,7 +267,7 @@ fn the_signer_refuses_bad_requests_and_does_not_start_without_its_record() {
     assert_refused(&mut second(), "another signer is using it");
     drop(signer);
     assert_refused(&mut home.command(&["--init", "0"]), "it exists");
-    edit(&home.0.join("record"), |bytes| bytes[3] ^= 1);
+    edit(&home.0.join("record"), |bytes| bytes.chunks_mut(4096).for_each(|copy| copy[3] ^= 1));
     assert_refused(&mut second(), "--init HEIGHT");
     fs::remove_file(home.0.join("record")).unwrap();
     assert_refused(&mut second(), "--init HEIGHT");
