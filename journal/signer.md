@@ -52,7 +52,7 @@ Three real nodes in the dev profile, on a busy machine. The roster changed betwe
 | 8 MiB | 20 | 21.4, 35.9, 44.4 | 24.5, 33.9, 66.4 |
 
 An earlier run had medians of 4.2 against 4.5, and with 60 blocks each of 8 MiB, 22.9 against 22.4. Its window of 8 blocks gave both kinds tails of 500 ms, which is the client's pause after a 503.
-So the signer adds about half a millisecond here. That includes one sync, so a disk that takes over 4 ms for one misses the goal of 5 ms.
+So the signer adds about half a millisecond here. That includes one sync, so a disk that takes over 4 ms for one misses the goal of 5 ms. The record has since gained [a second copy](bugs/b57-bad-sector-needs-an-operator.md), and so a second sync.
 
 ## Kills
 

@@ -156,6 +156,8 @@ pub struct Store {
     /// An append failed, so the log file may hold a record that the ledger does not. Until the log
     /// is rewritten no block file is removed, because a restart would bring that record to life.
     log_in_doubt: AtomicBool,
+    /// The heights that such a record may say were signed. No other lock is taken while this is held.
+    signed_in_doubt: Mutex<BTreeSet<u64>>,
     /// The last [`Self::record`] failed on a full disk.
     log_lacks_space: AtomicBool,
     /// What is wrong with each of the [`side_files`].
@@ -221,6 +223,7 @@ impl Store {
             evidence: Mutex::default(),
             leftovers: Mutex::default(),
             log_in_doubt: AtomicBool::new(false),
+            signed_in_doubt: Mutex::default(),
             log_lacks_space: AtomicBool::new(false),
             file_errors: Mutex::default(),
             gaps: AtomicU64::new(0),
@@ -377,7 +380,8 @@ impl Store {
 
     /// Whether a restart might find a block of this node's own at a height, and send it. This does no I/O.
     pub fn may_have_signed(&self, height: u64) -> bool {
-        self.log_in_doubt.load(Ordering::SeqCst) || self.ledger().own(height).is_some()
+        let is_in_doubt = self.signed_in_doubt.lock().contains(&height);
+        is_in_doubt || self.ledger().own(height).is_some()
     }
 
     /// Stores a verified block as its height's own, and delivers it unless it was delivered as a
@@ -495,8 +499,7 @@ impl Store {
             self.make_room(&mut log)?;
             let batch;
             (batch, records) = records.split_at(records.len().min(log.room()));
-            log.append(&*self.disk, batch)
-                .inspect_err(|_| self.log_in_doubt.store(true, Ordering::SeqCst))?;
+            log.append(&*self.disk, batch).inspect_err(|_| self.doubt(batch))?;
             let mut ledger = self.ledger();
             batch.iter().for_each(|record| ledger.push(record.clone()));
             self.unsound.lock().retain(|&height, _| ledger.own(height).is_some());
@@ -509,11 +512,22 @@ impl Store {
         Ok(())
     }
 
+    /// Notes that the log's files may hold these records, although the ledger does not.
+    fn doubt(&self, records: &[Record]) {
+        self.log_in_doubt.store(true, Ordering::SeqCst);
+        for record in records {
+            if let Fact::Signed(header) = &record.fact {
+                self.signed_in_doubt.lock().insert(header.height);
+            }
+        }
+    }
+
     fn make_room(&self, log: &mut Log) -> io::Result<()> {
         if log.needs_rewrite() {
             let ledger = self.ledger().clone();
             self.reserve.rewrite(&*self.disk, log, &ledger)?;
             self.log_in_doubt.store(false, Ordering::SeqCst);
+            self.signed_in_doubt.lock().clear();
         }
         Ok(())
     }

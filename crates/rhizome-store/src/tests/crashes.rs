@@ -390,3 +390,12 @@ fn a_signing_that_fails_for_certain_is_never_found_after_a_restart() {
     }
     assert_eq!(Vec::from_iter(outcomes), [(false, false), (false, true), (true, true)]);
 }
+
+#[test]
+fn another_records_failure_puts_no_signature_in_doubt() {
+    let ((disk, store), block) = (delivered([]), TestBlock::at(2));
+    disk.fail_after(1, Failure::Forever);
+    store.prune(1).unwrap_err();
+    store.sign(&block.header, &block.bytes).unwrap_err();
+    assert!(!store.may_have_signed(2));
+}
