@@ -154,3 +154,23 @@ async fn format_9_opens_whole() {
 async fn blocks_of_formats_5_to_9_are_served_to_a_node_with_an_empty_disk() {
     tokio::join!(is_served("5"), is_served("6"), is_served("7"), is_served("9"));
 }
+
+#[tokio::test]
+async fn blocks_of_formats_1_to_4_are_served_by_hash_to_a_node_with_an_empty_disk() {
+    let is_served = async |fixture| {
+        let dir = tempfile::tempdir().unwrap();
+        let configs = lay_out(fixture, dir.path());
+        fs::remove_dir_all(&configs[1].data_dir).unwrap();
+        let nodes = configs.map(|config| Node::start(config).unwrap());
+        for height in 3..=6 {
+            let bytes = format!("block {height}");
+            let name = BlockName { height: Height(height), hash: BlockHash::of(bytes.as_bytes()) };
+            while nodes[1].fetch(name).await.map(|block| assert_eq!(block, bytes)).is_err() {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        }
+        tokio::join!(nodes[0].stop(), nodes[1].stop());
+    };
+    let all = async { tokio::join!(is_served("1"), is_served("3"), is_served("4")) };
+    tokio::time::timeout(Duration::from_secs(60), all).await.unwrap();
+}

@@ -477,7 +477,7 @@ impl Ledger {
         self.header(self.delivered.get(&height)?)
     }
 
-    /// The [retired](Fact::Retired) block at `height`, which only this node's clients can read.
+    /// The [retired](Fact::Retired) block at `height`, which other nodes can fetch only by hash.
     pub fn retired(&self, height: u64) -> Option<&Header> {
         self.header(self.retired.get(&height)?)
     }

@@ -66,7 +66,7 @@ impl fmt::Display for Opening {
             Opening::Migrate { from } => write!(
                 f,
                 "will be migrated from format {from} to {to}: blocks, cursors and cut-offs are \
-                 kept, other nodes cannot fetch those blocks, and the earlier release can no \
+                 kept, other nodes can fetch those blocks only by hash, and the earlier release can no \
                  longer use it"
             ),
         }

@@ -5,6 +5,7 @@
 mod groups;
 mod restore;
 mod soundness;
+mod stand_in;
 mod types;
 mod unsigned;
 mod verify;

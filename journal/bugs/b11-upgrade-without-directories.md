@@ -1,0 +1,20 @@
+# B11. What an upgrade cannot carry over
+
+**Status:** partly fixed, and no fix is possible for the rest. **Found by:** the project.
+
+**How it showed.** Other nodes could not fetch the blocks in a directory of 0.1.0. A confirmed block may be forgotten if most nodes upgrade with empty directories, and a roll-back needs empty ones.
+
+**Cause** of the first. No node takes the headers or manifests of 0.1.0 any more.
+
+**Fix.** A holder signs such a block anew when it is asked by hash, with a key that it draws at each start. The asker checks the bytes against the hash that it asked for, and hands them over without a delivery, as it does for a former producer's block.
+
+**Test.** `blocks_of_formats_1_to_4_are_served_by_hash_to_a_node_with_an_empty_disk` in `crates/rhizome-node/tests/formats.rs`.
+
+**Cost.** The reading thread commits to the block at each such load. Its proof does not name its producer.
+
+**What is left.**
+
+- *Empty directories.* A quorum with empty disks that cannot reach the holders sees just what the founders of a network see. It must either begin, and forget the block, or no network could ever begin.
+  Only an input from outside tells the two apart, and a closed `genesis` line is that input. If every holder's directory is gone, the bytes exist nowhere.
+- *A roll-back.* An earlier release would ignore the records and files by which this one has promised not to sign or vouch at some heights. It could then break those promises, and it cannot be changed any more.
+  So the directory must shut it out. An empty directory at least counts as a lost disk, which the witnesses allow for.
