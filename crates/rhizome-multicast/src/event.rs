@@ -145,7 +145,9 @@ pub struct Recovered {
     pub rivals: Vec<BlockName>,
     /// The lowest height at which a block was ever delivered, even if it has been pruned.
     pub lowest: Option<Height>,
-    /// The last [`Event::Released`].
+    /// The blocks that the host has seen confirmed.
+    pub confirmed: Vec<BlockName>,
+    /// The last [`Event::Released`], which need not have been synced.
     pub released: Height,
     /// The host releases each of this node's own blocks, so the node prunes none before that.
     pub is_guarding: bool,

@@ -13,7 +13,7 @@ use rhizome_mesh::{
 use tracing::error;
 
 use self::documents::Documents;
-use super::record::{Fact, Header, Record, Segment};
+use super::record::{Fact, Header, Record, Segment, Start};
 use crate::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 
 /// At a block every two seconds, an hour of a relay's log and 40 minutes of a producer's.
@@ -65,7 +65,7 @@ pub struct Ledger {
     rivals: BTreeMap<BlockName, u64>,
     inherited: BTreeMap<BlockName, u64>,
     confirmed: BTreeMap<BlockName, u64>,
-    /// For each promoted block, the record that delivered it as a rival.
+    /// For each promoted block, the record that delivered it.
     promoted: BTreeMap<u64, u64>,
     signed: BTreeMap<u64, u64>,
     cut_offs: BTreeMap<PublicKey, u64>,
@@ -82,6 +82,12 @@ pub struct Ledger {
     highest: BTreeMap<PublicKey, u64>,
     /// The height and the record of the lowest delivery. It stays in force too, to refute a higher `first_height`.
     lowest: Option<(u64, u64)>,
+    /// The same for the highest [`Fact::Signed`]. A block that was fetched does not show who signed it on which disk.
+    highest_signed: Option<(u64, u64)>,
+    /// The newest [`Fact::Started`], and its record.
+    start: Option<(Start, u64)>,
+    /// The record of [`Fact::Streamed`].
+    streamed: Option<u64>,
 }
 
 /// The ledger of an empty disk that exists only in memory.
@@ -112,6 +118,9 @@ impl Ledger {
             documents: Documents::default(),
             highest: BTreeMap::new(),
             lowest: None,
+            highest_signed: None,
+            start: None,
+            streamed: None,
             early_gaps: BTreeMap::new(),
         };
         let newest = records.last().map_or(0, |record| record.index);
@@ -166,6 +175,7 @@ impl Ledger {
             pruned: self.pruned().filter_map(parse).collect(),
             neighbours: found.neighbours,
             rates: found.rates,
+            confirmed: self.confirmed.keys().copied().collect(),
             released: Height(found.released),
             is_guarding: true,
             was_given_position: found.was_given_position,
@@ -182,24 +192,32 @@ impl Ledger {
     /// was pruned.
     pub fn check_signing(&self, header: &Header) -> Result<bool, Conflict> {
         match self.signed(header.height).or(self.delivered(header.height)) {
-            Some(known) if known == header => Ok(false),
+            Some(known) if known == header || self.is_second_header(header) => Ok(false),
             None if header.height > self.floor() && header.fits_a_record() => Ok(true),
             _ => Err(Conflict),
         }
     }
 
-    /// Whether storing this block is a delivery, and not the repair of an earlier one.
+    /// Whether storing this block needs a record, and not just the repair of a file.
     pub fn check_delivery(&self, header: &Header) -> Result<bool, Conflict> {
         match self.delivered(header.height) {
             Some(known) if known == header => Ok(false),
+            Some(_) if self.is_second_header(header) => Ok(true),
             None if header.fits_a_record() => Ok(true),
             _ => Err(Conflict),
         }
     }
 
+    /// Whether this block has been delivered under another header, as when its producer lost its disk and signed it again.
+    pub fn is_second_header(&self, header: &Header) -> bool {
+        let block = |header: &Header| (header.hash, header.size, header.producer());
+        let known = self.delivered(header.height).filter(|_| header.fits_a_record());
+        known.is_some_and(|known| known != header && block(known) == block(header))
+    }
+
     /// The fact that makes a block its height's own.
     pub fn delivery(&self, header: Header) -> Fact {
-        if self.rivals.contains_key(&header.name()) {
+        if self.rivals.contains_key(&header.name()) || self.is_second_header(&header) {
             Fact::Promoted(header)
         } else {
             Fact::Delivered(header)
@@ -288,7 +306,10 @@ impl Ledger {
     fn insert(&mut self, record: Record) {
         match &record.fact {
             Fact::Delivered(header) | Fact::Promoted(header) => {
-                self.delivered.insert(header.height, record.index);
+                let former = self.delivered.insert(header.height, record.index);
+                if let (Some(index), Fact::Promoted(_)) = (former, &record.fact) {
+                    self.promoted.entry(header.height).or_insert(index);
+                }
                 self.signed.remove(&header.height);
                 if let Some(index) = self.rivals.remove(&header.name()) {
                     self.promoted.insert(header.height, index);
@@ -308,7 +329,12 @@ impl Ledger {
                 self.inherited.retain(|name, _| name.height.0 > *height)
             }
             Fact::Confirmed(name) => drop(self.confirmed.insert(*name, record.index)),
-            Fact::Signed(header) => drop(self.signed.insert(header.height, record.index)),
+            Fact::Signed(header) => {
+                self.signed.insert(header.height, record.index);
+                self.highest_signed = self.highest_signed.max(Some((header.height, record.index)));
+            }
+            Fact::Streamed => self.streamed = Some(record.index),
+            Fact::Started(start) => self.start = Some((*start, record.index)),
             Fact::CutOff(cut_off) => drop(self.cut_offs.insert(cut_off.key, record.index)),
             Fact::Lifted { key } => drop(self.cut_offs.remove(key)),
             &Fact::Gap { from, to } => drop(self.early_gaps.insert((from, to), record.index)),
@@ -347,6 +373,7 @@ impl Ledger {
                         highest
                             .filter(|&highest| highest == index)
                             .or((self.lowest == Some((header.height, *index))).then_some(index))
+                            .or(self.promoted.get(&header.height).filter(|&first| first == index))
                             .or(self.delivered.get(&header.height))
                             .or(self.retired.get(&header.height))
                     }
@@ -355,7 +382,14 @@ impl Ledger {
                     }
                     Fact::Inherited(header) => self.inherited.get(&header.name()),
                     Fact::Confirmed(name) => self.confirmed.get(name),
+                    Fact::Signed(header)
+                        if self.highest_signed == Some((header.height, *index)) =>
+                    {
+                        Some(index)
+                    }
                     Fact::Signed(header) => self.signed.get(&header.height),
+                    Fact::Streamed => self.streamed.as_ref(),
+                    Fact::Started(_) => self.start.as_ref().map(|(_, index)| index),
                     Fact::CutOff(cut_off) => self.cut_offs.get(&cut_off.key),
                     &Fact::Gap { from, to } => self.early_gaps.get(&(from, to)),
                     Fact::Retired => Some(index).filter(|_| !self.retired.is_empty()),
@@ -418,6 +452,9 @@ impl Ledger {
             + self.conflicts.names().len() * conflicts::RECORDS as usize
             + self.highest.len()
             + usize::from(self.lowest.is_some())
+            + usize::from(self.highest_signed.is_some())
+            + usize::from(self.start.is_some())
+            + usize::from(self.has_streamed())
     }
 
     /// How many records the log has ever had.
@@ -440,7 +477,7 @@ impl Ledger {
         self.header(self.delivered.get(&height)?)
     }
 
-    /// The [retired](Fact::Retired) block at `height`, which only this node's clients can read.
+    /// The [retired](Fact::Retired) block at `height`, which other nodes can fetch only by hash.
     pub fn retired(&self, height: u64) -> Option<&Header> {
         self.header(self.retired.get(&height)?)
     }
@@ -506,6 +543,27 @@ impl Ledger {
     /// The highest of a producer's blocks that this log has ever delivered, even if it has been pruned.
     pub fn highest(&self, producer: &PublicKey) -> Option<&Header> {
         self.header(self.highest.get(producer)?)
+    }
+
+    pub fn has_streamed(&self) -> bool {
+        self.streamed.is_some()
+    }
+
+    /// What the log says of the starts and the signatures of its node, whose key is `own`.
+    pub fn start(&self, own: &PublicKey) -> Start {
+        let Some((start, index)) = self.start else {
+            // A log of format 9 or earlier forgets which blocks it has signed.
+            let headers = self.records.keys().filter_map(|index| self.header(index));
+            let own = headers.filter(|header| header.producer().as_ref() == Some(own));
+            let signed = own.map(|header| header.height).fold(self.floor(), u64::max);
+            return Start { signed, ..Start::default() };
+        };
+        let has_lost = self.records.range(index..).any(|(_, record)| record.fact == Fact::Lost);
+        Start {
+            signed: start.signed.max(self.highest_signed.map_or(0, |(height, _)| height)),
+            is_outdated: start.is_outdated || has_lost,
+            ..start
+        }
     }
 
     /// The lowest height at which the records that are kept have a block, even if it has been pruned.

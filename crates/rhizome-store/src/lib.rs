@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! deliveries.log, deliveries.mirror   what was delivered, missed, signed, disputed, pruned and cut off, and the last roster
-//! deliveries.stopped                  the node stopped cleanly, so the mirror has every record
+//! deliveries.counted                  a hint at how far both copies reach
 //! reserve                             space for rewriting the log on a full disk
 //! blocks/HEIGHT                       a block's bytes and manifests
 //! blocks/HEIGHT-HASH                  the same for a block that was asked for by hash, or inherited
@@ -15,6 +15,7 @@
 //! bulletins                           what the keepers have last signed of the position
 //! skips                               which skipped heights are proven to have no block
 //! epoch                               the witnesses in office, as this node knows them
+//! claims                              the newest start of each producer
 //! segments                            what was signed of blocks whose streams have not ended
 //! roster, roster.mirror               the last roster that a client gave
 //! ```
@@ -35,6 +36,7 @@
 mod abandoned;
 mod blocks;
 mod changes;
+mod claims;
 mod disk;
 mod disowned;
 mod entry;
@@ -78,6 +80,7 @@ use tokio::sync::watch;
 use tracing::{error, warn};
 
 use self::blocks::{Draft, Drafts};
+pub use self::claims::MAX_CLAIMS_LEN;
 use self::disk::NEW;
 pub use self::disk::{Directory, Disk, Writable, Written};
 pub use self::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
@@ -91,7 +94,7 @@ use self::newest::Newest;
 pub use self::outline::Outline;
 pub use self::reading::{Condition, ReadError};
 use self::record::Record;
-pub use self::record::{Fact, Header, Label, Segment};
+pub use self::record::{Fact, Header, Label, Segment, Start};
 use self::reserve::Reserve;
 use self::segments::Segments;
 
@@ -152,6 +155,8 @@ pub struct Store {
     /// An append failed, so the log file may hold a record that the ledger does not. Until the log
     /// is rewritten no block file is removed, because a restart would bring that record to life.
     log_in_doubt: AtomicBool,
+    /// The heights that such a record may say were signed. No other lock is taken while this is held.
+    signed_in_doubt: Mutex<BTreeSet<u64>>,
     /// The last [`Self::record`] failed on a full disk.
     log_lacks_space: AtomicBool,
     /// What is wrong with each of the [`side_files`].
@@ -217,6 +222,7 @@ impl Store {
             evidence: Mutex::default(),
             leftovers: Mutex::default(),
             log_in_doubt: AtomicBool::new(false),
+            signed_in_doubt: Mutex::default(),
             log_lacks_space: AtomicBool::new(false),
             file_errors: Mutex::default(),
             gaps: AtomicU64::new(0),
@@ -373,7 +379,8 @@ impl Store {
 
     /// Whether a restart might find a block of this node's own at a height, and send it. This does no I/O.
     pub fn may_have_signed(&self, height: u64) -> bool {
-        self.log_in_doubt.load(Ordering::SeqCst) || self.ledger().own(height).is_some()
+        let is_in_doubt = self.signed_in_doubt.lock().contains(&height);
+        is_in_doubt || self.ledger().own(height).is_some()
     }
 
     /// Stores a verified block as its height's own, and delivers it unless it was delivered as a
@@ -393,6 +400,17 @@ impl Store {
                     self.repair(&blocks::file_name(height), header, chunks, manifests)?;
                     self.unsound.lock().remove(&height);
                 }
+                return Ok(());
+            }
+            if self.ledger().is_second_header(header) {
+                // The file counts as damaged until the record follows, since its checksum covers the header.
+                self.repair(&blocks::file_name(height), header, chunks, manifests)?;
+                self.commit(|staged| {
+                    if staged.ledger().is_second_header(header) {
+                        staged.push(Fact::Promoted(header.clone()));
+                    }
+                })?;
+                self.unsound.lock().remove(&height);
                 return Ok(());
             }
             self.edit(height, draft, |draft| draft.finish(header, chunks, manifests))?;
@@ -450,12 +468,8 @@ impl Store {
         self.gaps.load(Ordering::Relaxed)
     }
 
-    /// The work on the log that nobody waits for: syncing its mirror, and making room in it.
+    /// The work on the log that nobody waits for: making room in it.
     pub fn tidy(&self) -> io::Result<()> {
-        let mirror = self.log.lock().take_unsynced_mirror();
-        if let Some(mirror) = mirror {
-            mirror.sync().inspect_err(|_| self.log.lock().distrust())?;
-        }
         self.make_room(&mut self.log.lock())?;
         // The next block would have to do this, and reports it if it fails.
         let _ = self.reserve.keep(&*self.disk);
@@ -473,11 +487,6 @@ impl Store {
         written.and(self.disk.remove(&name))
     }
 
-    /// Ends the store's life. The next start can then do with the mirror alone.
-    pub fn close(&self) -> io::Result<()> {
-        self.log.lock().close(&*self.disk)
-    }
-
     fn commit<T>(&self, decide: impl FnOnce(&mut Staged) -> T) -> io::Result<T> {
         self.commits.commit(decide, |records| self.append(&records), &self.ledger)
     }
@@ -489,8 +498,7 @@ impl Store {
             self.make_room(&mut log)?;
             let batch;
             (batch, records) = records.split_at(records.len().min(log.room()));
-            log.append(&*self.disk, batch)
-                .inspect_err(|_| self.log_in_doubt.store(true, Ordering::SeqCst))?;
+            log.append(&*self.disk, batch).inspect_err(|_| self.doubt(batch))?;
             let mut ledger = self.ledger();
             batch.iter().for_each(|record| ledger.push(record.clone()));
             self.unsound.lock().retain(|&height, _| ledger.own(height).is_some());
@@ -503,11 +511,22 @@ impl Store {
         Ok(())
     }
 
+    /// Notes that the log's files may hold these records, although the ledger does not.
+    fn doubt(&self, records: &[Record]) {
+        self.log_in_doubt.store(true, Ordering::SeqCst);
+        for record in records {
+            if let Fact::Signed(header) = &record.fact {
+                self.signed_in_doubt.lock().insert(header.height);
+            }
+        }
+    }
+
     fn make_room(&self, log: &mut Log) -> io::Result<()> {
         if log.needs_rewrite() {
             let ledger = self.ledger().clone();
             self.reserve.rewrite(&*self.disk, log, &ledger)?;
             self.log_in_doubt.store(false, Ordering::SeqCst);
+            self.signed_in_doubt.lock().clear();
         }
         Ok(())
     }

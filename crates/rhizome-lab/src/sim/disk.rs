@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 use rhizome_link::Time;
-use rhizome_node::sans_io::{CHECK_A_BLOCK_EVERY, Request, Write};
+use rhizome_node::sans_io::{CHECK_A_BLOCK_EVERY, Request, Save, Write};
 
 use super::costs::{self, SYNC};
 use super::store::Store;
@@ -90,9 +90,10 @@ impl Disk {
                 self.threads[thread] = synced + self.sync;
                 self.unlogged.insert(synced, request);
             }
-            // It has a file of its own, so it needs no record.
+            // It has a file of its own, whose two copies are synced in turn.
             Write::Segment(segment) => {
-                self.threads[thread] = self.transfer(now, thread, segment.signed.len()) + self.sync;
+                self.threads[thread] =
+                    self.transfer(now, thread, segment.signed.len()) + 2 * self.sync;
                 self.finishing.insert(self.threads[thread], request);
             }
             Write::Deliver(block) | Write::Rival(block) | Write::Inherit { block, .. } => {
@@ -102,10 +103,10 @@ impl Disk {
                 self.unlogged.insert(synced, request);
             }
             // The file is synced first. Its name then takes a sync as a record does.
-            Write::Epoch(_) | Write::Abandon { .. } => {
+            Write::Epoch(_) | Write::Chain(Save::Claims(_)) | Write::Abandon { .. } => {
                 self.unlogged.insert(now + self.sync, request)
             }
-            Write::Note(_) => self.unlogged.insert(now, request),
+            Write::Note(_) | Write::Chain(Save::Start(_)) => self.unlogged.insert(now, request),
             Write::Neighbours(_)
             | Write::Rates(_)
             | Write::Released(_)

@@ -1,11 +1,14 @@
 //! Confirmed bytes that are put again, at a producer whose disk has no record of a 201.
-//!
-//! These fail: see `journal/bugs/wiped-producer-refuses-confirmed-bytes.md`.
+
+use std::collections::BTreeSet;
+
+use rhizome_mesh::Schedule;
 
 use crate::custody::{confirm_all, name};
 use crate::epochs::{cut_off, put, refounded, running, staked};
-use crate::net::{Put, bytes};
+use crate::net::{Net, Put, bytes, members, roster};
 
+/// Open: see `journal/bugs/wiped-producer-refuses-confirmed-bytes.md`.
 #[test]
 #[should_panic = "a 409 for confirmed bytes"]
 fn they_get_no_409_after_a_lost_disk_and_a_refounding() {
@@ -20,7 +23,6 @@ fn they_get_no_409_after_a_lost_disk_and_a_refounding() {
 }
 
 #[test]
-#[should_panic = "a 409 for confirmed bytes"]
 fn they_get_no_409_if_the_producer_has_heard_of_the_loser_first() {
     let mut net = running(7, staked(7, 2..6));
     cut_off(&mut net, [1, 6]);
@@ -32,12 +34,20 @@ fn they_get_no_409_if_the_producer_has_heard_of_the_loser_first() {
     assert!(net.run_until(30_000, |net| net.get(0, 1) == "200"));
     cut_off(&mut net, []);
     assert!(net.run_until(30_000, |net| net.is_ready(0)));
+    net.nodes[0].confirmations.clear();
     let put = net.publish_again(0, name(&net, 0, 1), bytes(1, 1000, 0));
-    assert!(matches!(put, Put::Taken | Put::Later), "a 409 for confirmed bytes");
+    assert!(matches!(put, Put::Appealed), "a 409 for confirmed bytes");
+    // A call for the loser must not share the winner's answer.
+    net.begin_confirming(0, 1);
+    net.run(11_000);
+    let answers = net.nodes[0].confirmations.iter().map(|it| (it.name(), it.result().is_ok()));
+    assert_eq!(
+        BTreeSet::from_iter(answers),
+        [(name(&net, 0, 1), true), (name(&net, 1, 1), false)].into()
+    );
 }
 
 #[test]
-#[should_panic = "a 409 for confirmed bytes"]
 fn they_get_no_409_if_they_were_confirmed_in_the_background() {
     let mut net = running(6, staked(6, 2..6));
     cut_off(&mut net, [4, 5]);
@@ -48,4 +58,22 @@ fn they_get_no_409_if_they_were_confirmed_in_the_background() {
     net.run(10_000);
     let ended = net.confirm(0, 1);
     assert!(ended.result().is_ok() || !ended.is_ruled_out, "a 409 for confirmed bytes");
+}
+
+#[test]
+fn they_get_no_409_while_an_emptied_producer_has_yet_to_hear_their_header() {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 600);
+    net.start_all();
+    confirm_all(&mut net, 1..=500);
+    let name = name(&net, 0, 101);
+    net.wipe(0);
+    net.start(0);
+    for _ in 0..600 {
+        match net.publish_again(0, name, bytes(101, 1000, 0)) {
+            Put::Later => net.run(100),
+            put => return assert!(matches!(put, Put::Taken), "a 409 for confirmed bytes"),
+        }
+    }
+    panic!("the bytes are never taken");
 }

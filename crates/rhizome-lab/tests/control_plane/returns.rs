@@ -102,9 +102,7 @@ fn a_restored_witness_that_delivers_the_loser_does_not_vouch_for_it() {
     restore_two_in_turn(700);
 }
 
-/// Open: see `journal/bugs/wt1-restored-witnesses-vouch-for-the-loser.md`.
 #[test]
-#[should_panic = "in office without the winner"]
 fn nor_does_one_that_is_cut_off_from_the_winners_producer_for_longer() {
     restore_two_in_turn(15_000);
 }
@@ -112,7 +110,7 @@ fn nor_does_one_that_is_cut_off_from_the_winners_producer_for_longer() {
 fn restore_two_in_turn(cut_ms: u64) {
     let all = roster(members(4, 2), Schedule::Any).with_positions(Positions::Trusted);
     let mut net = running(4, all);
-    let backups = [2, 3].map(|node| (node, net.nodes[node].disk.clone()));
+    let backups = [2, 3, 2, 3].map(|node| (node, net.nodes[node].disk.clone()));
     cut_off(&mut net, [1]);
     confirm_all(&mut net, [1]);
     assert!(put(&mut net, 1, 1).is_err());
@@ -138,4 +136,140 @@ fn restore_two_in_turn(cut_ms: u64) {
         assert!(net.mesh(node).post().is_in_office());
     }
     assert!(!net.confirm(1, 1).is_safe());
+}
+
+#[test]
+fn one_of_three_with_an_old_disk_confirms_no_rival_while_the_holder_is_away() {
+    for (witnesses, restored) in [(0..3, 2), (0..3, 1), (1..4, 2), (2..5, 3)] {
+        let mut net = running(7, staked(7, witnesses.clone()));
+        let backup = net.nodes[restored].disk.clone();
+        let holder = if witnesses.contains(&0) { 0 } else { witnesses.end - 1 };
+        cut_off(&mut net, [0, holder, restored, 6]);
+        net.run(10_000);
+        assert_eq!(put(&mut net, 0, 1), Ok(()));
+        cut_off(&mut net, [0, holder, 6]);
+        net.nodes[restored].disk = backup;
+        net.start(restored);
+        net.run(20_000);
+        assert!(put(&mut net, 1, 1).is_err(), "two 201s among {witnesses:?}");
+        cut_off(&mut net, []);
+        net.run(20_000);
+        let rival = net.signed.iter().any(|header| header.name() == name(&net, 1, 1));
+        assert!(!rival || !net.confirm(1, 1).is_safe(), "two 201s among {witnesses:?}");
+        assert_eq!(put(&mut net, 0, 2), Ok(()));
+    }
+}
+
+#[test]
+fn a_handover_confirms_no_loser_that_a_restarted_witness_has_inherited() {
+    for (before, after) in [([1, 1, 1, 0], [1, 0, 1, 1]), ([40, 30, 20, 10], [10, 0, 45, 45])] {
+        let with_stakes = |stakes: [u64; 4]| {
+            let mut all = members(6, 2);
+            let stakes = [0, 0].into_iter().chain(stakes);
+            all.iter_mut().zip(stakes).for_each(|(member, stake)| member.stake = stake);
+            roster(all, Schedule::Any).with_positions(Positions::Trusted)
+        };
+        let mut net = running(6, with_stakes(before));
+        cut_off(&mut net, [1, 4, 5]);
+        confirm_all(&mut net, [1]);
+        assert!(put(&mut net, 1, 1).is_err());
+        net.stop(3);
+        cut_off(&mut net, []);
+        net.start(2);
+        net.run(20_000);
+        net.reload(&with_stakes(after));
+        net.run(20_000);
+        assert_eq!(net.mesh(4).post().number, 1);
+        assert!(!net.confirm(1, 1).is_safe(), "two 201s with {before:?}");
+        confirm_all(&mut net, [2]);
+    }
+}
+
+/// Whether `rhizome status` would find no fault with the node's office.
+fn is_healthy(net: &Net, node: usize) -> bool {
+    let status = net.nodes[node].mesh.as_ref().and_then(|mesh| mesh.epoch_status());
+    status.is_some_and(|status| {
+        status.is_in_office && status.blocks_to_copy == 0 && !status.is_changing
+    })
+}
+
+#[test]
+fn witnesses_with_short_windows_do_not_show_that_an_old_block_was_unconfirmed() {
+    for is_empty in [true, false] {
+        let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+        net.nodes[2..].iter_mut().for_each(|node| node.config.retain_blocks = 1000);
+        net.start_all();
+        let backup = net.nodes[3].disk.clone();
+        confirm_all(&mut net, 1..=500);
+        net.run(10_000);
+        net.nodes[3].disk = if is_empty { Default::default() } else { backup };
+        net.start(3);
+        assert!(net.run_until(60_000, |net| is_healthy(net, 3)));
+        let lacked = (1..=500).filter(|&height| !net.nodes[3].disk.has_file(name(&net, 0, height)));
+        assert_eq!(lacked.count(), 0, "from an empty disk: {is_empty}");
+    }
+}
+
+#[test]
+fn a_founder_with_a_backup_from_before_the_others_joined_copies_from_them() {
+    let with_stakes = |others| {
+        let mut all = members(4, 1);
+        all[..3].iter_mut().for_each(|member| member.stake = others);
+        roster(all, Schedule::Any)
+    };
+    let mut net = running(4, with_stakes(0));
+    let backup = net.nodes[3].disk.clone();
+    net.reload(&with_stakes(1));
+    net.run(10_000);
+    confirm_all(&mut net, 1..=100);
+    net.nodes[3].disk = backup;
+    net.start(3);
+    assert!(net.run_until(60_000, |net| is_healthy(net, 3)));
+    let lacked = (1..=100).filter(|&height| !net.nodes[3].disk.has_file(name(&net, 0, height)));
+    assert_eq!(lacked.count(), 0);
+}
+
+#[test]
+fn a_stray_that_a_large_witness_has_inherited_shuts_out_no_other_block() {
+    let mut all = members(4, 2);
+    all.iter_mut().zip([20, 20, 40, 20]).for_each(|(member, stake)| member.stake = stake);
+    let mut net = running(4, roster(all, Schedule::Any).with_positions(Positions::Trusted));
+    let stray = net.dud(0, 1, 0).hash();
+    let refuse = |net: &mut Net, node| {
+        let verdict = move |header: &Header| {
+            if header.hash == stray { Admission::Ignore } else { Admission::Relay }
+        };
+        net.mesh(node).set_judge(Arc::new(verdict));
+    };
+    (1..4).for_each(|node| refuse(&mut net, node));
+    assert!(put(&mut net, 0, 1).is_err());
+    cut_off(&mut net, [3]);
+    net.start(2);
+    refuse(&mut net, 2);
+    net.run(10_000);
+    assert!(!net.nodes[2].disk.inherited.is_empty());
+    assert!(put(&mut net, 1, 1).is_err_and(|error| error.starts_with("Unconfirmed")));
+    cut_off(&mut net, []);
+    assert!(net.confirm(1, 1).is_safe());
+    net.start(2);
+    assert!(net.confirm(1, 1).is_safe(), "after another start");
+}
+
+#[test]
+fn an_emptied_one_of_two_witnesses_hears_the_producer_whose_block_it_has_confirmed_alone() {
+    let mut all = members(3, 1);
+    all[0].stake = 0;
+    let mut net = running(3, roster(all, Schedule::Any));
+    net.stop(2);
+    net.run(10_000);
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.stop(0);
+    net.wipe(1);
+    (1..3).for_each(|node| net.start(node));
+    net.run(20_000);
+    assert_eq!([1, 2].map(|node| net.request(node, 1)), ["not_ready"; 2]);
+    net.start(0);
+    assert!(net.run_until(30_000, |net| {
+        (0..3).all(|node| net.is_ready(node) && net.get(node, 1) == "200")
+    }));
 }

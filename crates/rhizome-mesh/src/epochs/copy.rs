@@ -3,19 +3,20 @@
 //! This is the first phase of Paxos for all heights at once (Lamport, 1998), between two sets of acceptors as in
 //! Vertical Paxos. The new witness asks members that have stopped giving receipts for the names of their blocks, and
 //! stores that [estate](super::estate). It *closes* each height, unless enough of them have nothing there but the block
-//! that it has delivered. A witness that returns to its office after a start only stores.
+//! that it has delivered. A witness that returns to its office after a start only stores. What it has put off, it
+//! goes on asking about while it serves.
 //!
 //! Invariants, at a height that was confirmed before:
 //! - A witness in office gives no receipt for another block.
 //! - It has stored the confirmed one, if the height is in its window.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::time::LISTEN_FOR;
 use rhizome_overlay::PublicKey;
-use rhizome_wire::names::{BlockHash, Height};
+use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::{self, Spans};
 use rhizome_wire::wire::{Name, Names, NamesRequest, Phase, Post};
 
@@ -41,6 +42,9 @@ pub(super) struct Copy {
     legacy: Option<Legacy>,
     began: Time,
     floors_at: Time,
+    /// The members that were last asked, and those whose sheets have ever been complete.
+    asked: Vec<PeerId>,
+    heard: BTreeSet<PeerId>,
     /// When each sheet was first seen complete.
     completed_at: BTreeMap<PeerId, Time>,
     /// What the complete sheets add up to, for each way by which they are enough.
@@ -51,6 +55,20 @@ pub(super) struct Copy {
     enough_at: Option<Time>,
     /// When this node could first have taken office.
     possible_at: Option<Time>,
+    /// [`Candidate::may_have_served`] as of the `estates`.
+    may_have_served: bool,
+    /// What is left to learn, once a returning witness is in office.
+    pub rest: Option<Rest>,
+}
+
+/// What keeps a witness that has returned from being sound, if its disk was an old one.
+pub(super) struct Rest {
+    /// See [`Estate::put_off`].
+    pub put_off: BTreeSet<Height>,
+    /// The open heights of inherited blocks, which a witness that has yet to answer may [refute](Estate::refuted).
+    pub refutable: BTreeSet<Height>,
+    /// Most of the other witnesses have yet to answer.
+    pub is_bare: bool,
 }
 
 impl Copy {
@@ -62,11 +80,15 @@ impl Copy {
             legacy,
             began: now,
             floors_at: now,
+            asked: Vec::new(),
+            heard: BTreeSet::new(),
             completed_at,
             estates,
             owed,
             enough_at: None,
             possible_at,
+            may_have_served: false,
+            rest: None,
         }
     }
 
@@ -93,6 +115,7 @@ impl Copy {
             self.completed_at.remove(&member);
             self.estates.clear();
         }
+        self.asked = members.keys().copied().collect();
         let mut requests = self.survey.poll_round(now, members.keys().copied());
         if self.owed.count > 0 && now - self.floors_at >= FLOORS_EVERY {
             self.floors_at = now;
@@ -116,6 +139,45 @@ impl Copy {
         self.estates.first().into_iter().flat_map(move |(_, estate)| estate.at(height))
     }
 
+    /// See [`Estate::refuted`].
+    pub fn take_refuted(&mut self) -> Vec<BlockName> {
+        self.estates
+            .first_mut()
+            .map_or(Vec::new(), |(_, estate)| std::mem::take(&mut estate.refuted))
+    }
+
+    /// Follows a returning witness's [conclusion](Self::conclude). Returns whether anything is left to learn.
+    pub fn keep_rest(&mut self, candidate: &Candidate<'_>, table: &Table) -> bool {
+        let &Candidate { me, epoch, limits, .. } = candidate;
+        let serving = self.survey.sheets().filter(|(_, sheet)| epoch.is_served_by(&sheet.post));
+        let serving =
+            BTreeSet::from_iter(serving.map(|(member, _)| table.roster().member(member).key));
+        let has_heard_all = epoch.witnesses.keys().all(|key| key == me || serving.contains(&key));
+        let is_refutable = |name: &BlockName| {
+            let delivered = table.listed(name.height).filter(|entry| entry.is_delivered);
+            !has_heard_all
+                && !limits.closed.contains(name.height)
+                && delivered.is_none_or(|entry| entry.header.name() != *name)
+        };
+        let inherited = table.inherited.iter().map(|block| block.header.name());
+        // A long sheet is the last to be renewed.
+        if self.rest.is_some()
+            && self.survey.sheets().count() < self.asked.len()
+            && self.estates.iter().any(|(_, estate)| estate.is_short)
+        {
+            return true;
+        }
+        let rest = self.estates.first().map(|(way, estate)| Rest {
+            put_off: estate.put_off.range(table.floor().plus(1)..).copied().collect(),
+            refutable: inherited.filter(is_refutable).map(|name| name.height).collect(),
+            is_bare: *way == Way::BareReturn,
+        });
+        self.rest = rest
+            .filter(|rest| rest.is_bare || !rest.put_off.is_empty() || !rest.refutable.is_empty());
+        self.owed = Owed::default();
+        self.rest.is_some()
+    }
+
     /// The candidate's limits, if it can take office now.
     pub fn conclude(
         &mut self,
@@ -136,28 +198,44 @@ impl Copy {
             has_heard_all && !candidate.awaits_posts || now - self.began >= LISTEN_FOR;
         let is_enough = |&way: &Way| sources(way).is_enough(&|_| true);
         let ways = if !is_returning {
-            Vec::from_iter([Way::Handover, Way::Late].into_iter().filter(is_enough))
+            Vec::from_iter([Way::Handover, Way::Late, Way::Everyone].into_iter().filter(is_enough))
         } else if candidate.is_heavy() && !has_listened || candidate.may_be_outdated() {
             Vec::new()
         } else {
-            let mut ways = [Way::Return].into_iter().chain(has_listened.then_some(Way::BareReturn));
+            let bare = (has_listened && self.rest.is_none()).then_some(Way::BareReturn);
+            let mut ways = [Way::Return].into_iter().chain(bare);
             Vec::from_iter(ways.find(is_enough))
         };
         // Posts have a say in what an empty disk may rest on, and they change while the sheets do not.
         let may_be_stale =
             candidate.may_begin && candidate.post.phase == Phase::Empty && self.owed.count == 0;
-        if may_be_stale || !self.estates.iter().map(|(way, _)| way).eq(&ways) {
-            self.estates =
-                ways.into_iter().map(|way| (way, Estate::of(&sources(way), table))).collect();
+        let had_served = std::mem::replace(&mut self.may_have_served, candidate.may_have_served);
+        if may_be_stale
+            || had_served != self.may_have_served
+            || !self.estates.iter().map(|(way, _)| way).eq(&ways)
+        {
+            let asked = |height| {
+                self.rest.as_ref().is_none_or(|rest| {
+                    rest.is_bare
+                        || rest.put_off.contains(&height)
+                        || rest.refutable.contains(&height)
+                })
+            };
+            let estate = |way| (way, Estate::of(&sources(way), asked, table));
+            self.estates = ways.into_iter().map(estate).collect();
         }
         self.estates.first()?;
         let waited = now - *self.enough_at.get_or_insert(now);
+        self.heard.extend(self.survey.sheets().map(|(member, _)| member));
+        let awaits_sheets = self.asked.iter().any(|member| !self.heard.contains(member));
         let owed = |(way, estate): &(Way, Estate)| {
-            (*way, estate.owed(table, has_heard_all || waited >= LISTEN_FOR))
+            (*way, estate.owed(table, has_heard_all || waited >= LISTEN_FOR, awaits_sheets))
         };
         let owed = Vec::from_iter(self.estates.iter().map(owed));
         let is_done = |owed: &Owed| {
-            owed.count == 0 || owed.count == owed.beyond && (is_returning || waited >= DOUBT_FOR)
+            owed.count == 0
+                || owed.count == owed.beyond && is_returning
+                || owed.count == owed.beyond + owed.irrefutable && waited >= DOUBT_FOR
         };
         let done =
             Vec::from_iter(owed.iter().filter(|(_, owed)| is_done(owed)).map(|&(way, _)| way));
@@ -267,6 +345,8 @@ impl Closing {
 fn objections(sheet: &Sheet, own: impl Fn(Height) -> Option<BlockHash>, table: &Table) -> Spans {
     let mut heights = Vec::from_iter(sheet.closed.highest_first());
     heights.push(Height::ZERO..=sheet.floor);
+    // A member that names several blocks may have vouched for any of them.
+    heights.extend(sheet.further.iter().map(|name| name.height..=name.height));
     for &Name { height, hash, previous, .. } in sheet.names.values() {
         let delivered =
             table.listed(height).filter(|entry| entry.is_delivered && entry.header.hash() == hash);

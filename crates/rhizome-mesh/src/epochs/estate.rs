@@ -1,14 +1,14 @@
 //! The blocks that a witness must store before it takes office: all in its window that may have been confirmed.
 //!
-//! A block may have been confirmed unless the sources that do not hold it are [enough](Sources::is_enough). So one that
+//! A block may have been confirmed unless the sources that keep its height without it are [enough](Sources::is_enough). So one that
 //! only a liar names holds a witness back only until the others have answered. A witness that merely returns has seen
-//! every handover, so it owes no block that few have: a copy would make a producer's stray pass for a confirmed one.
+//! every handover, so it [puts off](Sources::may_put_off) a block that few have until further witnesses have answered.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rhizome_multicast::config::EARLY_BLOCKS;
-use rhizome_overlay::PublicKey;
+use rhizome_overlay::{PublicKey, Votes};
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 
 use super::sources::Sources;
@@ -18,15 +18,65 @@ struct Claim {
     hash: BlockHash,
     /// The weight of the sources that hold the block.
     weight: u128,
-    /// They are not all liars.
-    is_attested: bool,
+    backing: Backing,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Backing {
+    /// The block's holders are not all liars.
+    Attested,
+    Unattested,
+    /// The same, and the sources that could have refuted them have pruned the height.
+    Irrefutable,
+}
+
+/// What the sources show of one block.
+#[derive(Clone, Copy)]
+struct Verdict {
+    may_be_confirmed: bool,
+    is_stray: bool,
+    may_put_off: bool,
+    weight: u128,
+    backing: Backing,
+}
+
+impl Verdict {
+    fn of(sources: &Sources<'_>, height: Height, holds: Votes<'_>, table: &Table) -> Verdict {
+        let lacks = |key: &PublicKey| {
+            !holds(key)
+                && sources
+                    .sheets
+                    .get(key)
+                    .is_none_or(|sheet| sheet.floor_if_short_of(table.retain()) < height)
+        };
+        let backing = if sources.judges().is_third(holds) {
+            Backing::Attested
+        } else if sources.is_enough(&|key| !holds(key)) {
+            Backing::Irrefutable
+        } else {
+            Backing::Unattested
+        };
+        Verdict {
+            may_be_confirmed: !sources.is_enough(&lacks),
+            is_stray: sources.is_stray(&lacks),
+            may_put_off: sources.may_put_off(holds),
+            weight: sources.judges().weight(holds),
+            backing,
+        }
+    }
 }
 
 pub(super) struct Estate {
     /// The blocks that may have been confirmed at each height, the likeliest first.
     claims: BTreeMap<Height, Vec<Claim>>,
-    /// A [stray](Sources::is_stray) is left out that a further source may yet show to be confirmed.
+    /// A block is left out, which a further source may yet show to be confirmed.
     has_strays: bool,
+    /// The heights at which such a block is only put off, and is not stored.
+    pub put_off: BTreeSet<Height>,
+    /// The blocks that a returning witness has inherited at open heights, and that have turned out to be strays.
+    pub refuted: Vec<BlockName>,
+    /// Sources have pruned heights for which the window has room. One with a longer window may have blocks there.
+    pub is_short: bool,
 }
 
 /// What a witness lacks of an [`Estate`].
@@ -36,6 +86,8 @@ pub(crate) struct Owed {
     pub count: usize,
     /// How many of those lie beyond the horizon, on the word of members who may all be liars. They are not fetched.
     pub beyond: usize,
+    /// How many others rest on such a word, which no further source can refute.
+    pub irrefutable: usize,
     /// The next block to store at each of them, lowest first, if it may be fetched yet.
     pub names: Vec<BlockName>,
     /// The lowest height of the window.
@@ -43,36 +95,62 @@ pub(crate) struct Owed {
 }
 
 impl Estate {
-    pub fn of(sources: &Sources<'_>, table: &Table) -> Estate {
+    /// The estate at the heights that are `asked` for.
+    pub fn of(sources: &Sources<'_>, asked: impl Fn(Height) -> bool, table: &Table) -> Estate {
         let mut holders = BTreeMap::<BlockName, Vec<&PublicKey>>::new();
         for (key, sheet) in sources.sheets {
-            sheet.held().for_each(|name| holders.entry(name).or_default().push(key));
+            let held = sheet.held().filter(|name| asked(name.height));
+            held.for_each(|name| holders.entry(name).or_default().push(key));
         }
         let me = &sources.candidate.me;
+        let inherited = table.inherited.iter().map(|block| block.header.name());
+        let is_refutable = |name: &BlockName| {
+            sources.is_return()
+                && asked(name.height)
+                && !sources.candidate.limits.closed.contains(name.height)
+        };
+        let refuted = Vec::from_iter(inherited.filter(is_refutable).filter(|name| {
+            let holds = |key: &PublicKey| holders.get(name).is_some_and(|who| who.contains(&key));
+            let keeps = |key: &PublicKey| {
+                sources.sheets.get(key).is_some_and(|sheet| sheet.floor < name.height)
+            };
+            sources.is_stray(&|key| keeps(key) && !holds(key))
+        }));
+        let heights = BTreeSet::from_iter(holders.keys().map(|name| name.height));
         for entry in table.newest_first().filter(|entry| entry.is_delivered) {
-            if let Some(holders) = holders.get_mut(&entry.header.name()) {
+            let name = entry.header.name();
+            if holders.contains_key(&name) || entry.is_vote() && heights.contains(&name.height) {
+                let holders = holders.entry(name).or_default();
                 holders.insert(holders.partition_point(|&key| key < me), me);
             }
         }
         // Most blocks have the same holders, and each test weighs whole sets.
         let (mut verdicts, mut claims) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        let mut has_strays = false;
-        for (&BlockName { height, hash }, holders) in &holders {
+        let (mut has_strays, mut put_off) = (false, BTreeSet::new());
+        for (&name @ BlockName { height, hash }, holders) in &holders {
             let holds = |key: &PublicKey| holders.binary_search(&key).is_ok();
-            let (may_be_confirmed, is_stray, weight, is_attested) =
-                *verdicts.entry(holders).or_insert_with(|| {
-                    let judges = sources.judges();
-                    let (weight, is_attested) = (judges.weight(holds), judges.is_third(holds));
-                    let is_stray = sources.is_stray(&holds);
-                    (!sources.is_enough(&|key| !holds(key)), is_stray, weight, is_attested)
-                });
-            has_strays |= may_be_confirmed && is_stray && height > table.floor();
-            if may_be_confirmed && !is_stray {
-                claims.entry(height).or_default().push(Claim { hash, weight, is_attested });
+            let blind = sources
+                .sheets
+                .values()
+                .filter(|sheet| height <= sheet.floor_if_short_of(table.retain()))
+                .count();
+            let Verdict { may_be_confirmed, is_stray, may_put_off, weight, backing } = *(verdicts
+                .entry((holders, blind)))
+            .or_insert_with(|| Verdict::of(sources, height, &holds, table));
+            if may_be_confirmed && !is_stray && !may_put_off {
+                claims.entry(height).or_default().push(Claim { hash, weight, backing });
+            } else if may_be_confirmed && height > table.floor() {
+                has_strays = true;
+                put_off.extend((!is_stray && !table.is_stored(name)).then_some(height));
             }
         }
         claims.values_mut().for_each(|claims| claims.sort_by_key(|claim| Reverse(claim.weight)));
-        Estate { claims, has_strays }
+        let is_short = claims.len() < table.retain()
+            && sources
+                .sheets
+                .values()
+                .any(|sheet| sheet.floor_if_short_of(table.retain()) > table.floor());
+        Estate { claims, has_strays, put_off, refuted, is_short }
     }
 
     /// The blocks at a height, the likeliest first.
@@ -81,9 +159,11 @@ impl Estate {
     }
 
     /// Until the witness `has_listened`, a further source may show that an unattested block is not owed.
-    pub fn owed(&self, table: &Table, has_listened: bool) -> Owed {
-        let mut owed =
-            Owed { count: usize::from(self.has_strays && !has_listened), ..Owed::default() };
+    /// While it `awaits_sheets` of sources that are in reach, those may show older blocks.
+    pub fn owed(&self, table: &Table, has_listened: bool, awaits_sheets: bool) -> Owed {
+        let irrefutable = usize::from(self.is_short && awaits_sheets);
+        let count = usize::from(self.has_strays && !has_listened) + irrefutable;
+        let mut owed = Owed { count, irrefutable, ..Owed::default() };
         for (height, claims) in self.window(table) {
             owed.from = height;
             let name = |claim: &Claim| BlockName { height, hash: claim.hash };
@@ -94,9 +174,12 @@ impl Estate {
             if let Some(claim) = claims.iter().find(|claim| !is_done(name(claim))) {
                 owed.count += 1;
                 // Liars must not fill the disk with blocks that the window would never pass.
-                let is_beyond = !claim.is_attested && height > table.position().limit();
+                let is_attested = claim.backing == Backing::Attested;
+                let is_beyond = !is_attested && height > table.position().limit();
                 owed.beyond += usize::from(is_beyond);
-                let may_fetch = claim.is_attested || has_listened && !is_beyond;
+                owed.irrefutable +=
+                    usize::from(!is_beyond && claim.backing == Backing::Irrefutable);
+                let may_fetch = is_attested || has_listened && !is_beyond;
                 owed.names.extend(may_fetch.then(|| name(claim)));
             }
         }

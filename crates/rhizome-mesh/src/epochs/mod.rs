@@ -14,10 +14,11 @@
 //! |---|---|
 //! | Founding | Over two thirds of the wished weight share the wish, unless a third of the members asked know of another epoch. A roster's `genesis` names the only epoch that may be founded. |
 //! | Moving on | A quorum in office and a quorum of the wished set share the wish. A newcomer counts once it has caught up. |
-//! | Following | A third of the node's witnesses or of its wished set name a later epoch, or of their predecessors during the handover. So newcomers that would be a quorum must first join without stake. |
+//! | Following | A third of the node's witnesses or of its wished set name a later epoch, or of their predecessors during the handover. So newcomers that would be a quorum must first join without stake. A node that has lost its disk also takes its [bearings]. |
 //! | Taking office | The witness has copied from a quorum of the old ones, or from a third of those in office. After an empty disk it needs sound witnesses that meet every quorum, and most of the others. Empty disks begin an epoch only if the roster has no `genesis`, or an open one. |
-//! | Returning | After any start, a witness in office gives no receipt and no vote until it has copied from most of the others. |
+//! | Returning | After any start, a witness in office gives no receipt and no vote until it has copied from most of the others. It goes on asking about blocks that those leave in doubt. |
 
+mod bearings;
 mod copy;
 mod epoch;
 mod estate;
@@ -25,6 +26,7 @@ mod fetch;
 mod record;
 mod roll;
 mod sources;
+mod wishes;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,12 +38,13 @@ use rhizome_multicast::config::Config;
 use rhizome_multicast::event::{Origin, Recovered};
 use rhizome_multicast::report::EpochStatus;
 use rhizome_multicast::time::{LISTEN_FOR, SAVE_EVERY};
-use rhizome_overlay::{Genesis, PublicKey, Roster, Standing, WitnessSet};
+use rhizome_overlay::{Genesis, Pin, PublicKey, Roster, Standing, WitnessSet};
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::Spans;
 use rhizome_wire::wire::{Digest, Frame, Names, Phase, Post};
 
-use self::copy::Copy;
+use self::bearings::Bearings;
+use self::copy::{Copy, Rest};
 pub use self::epoch::Epoch;
 use self::epoch::NONE;
 pub(crate) use self::estate::Owed;
@@ -49,13 +52,11 @@ use self::fetch::Fetch;
 use self::record::Record;
 pub use self::record::saved_epoch;
 use self::roll::Roll;
-use self::sources::{Candidate, Legacy};
+use self::sources::{Candidate, Legacy, has_begun};
+use self::wishes::Wishes;
 use crate::limits::Limits;
 use crate::polls::{Holdings, Office};
 
-/// A node keeps a wish this long, or until that is in office. Otherwise quick changes of the roster would let
-/// witnesses move on to different children.
-const KEEP_WISH_FOR: Duration = Duration::from_secs(10);
 /// New witnesses serve this long at least, or a chain whose stakes change all the time would confirm nothing.
 const SERVE_FOR: Duration = Duration::from_secs(3);
 /// For this long after a sign that the witnesses may have changed, the node calls the roll.
@@ -63,13 +64,6 @@ const CALL_FOR: Duration = Duration::from_secs(2);
 /// No ordinary handover leaves most of the old witnesses in office for this long after a node has moved on.
 const ABANDONED_AFTER: Duration = Duration::from_secs(1);
 const ONLOOKERS: usize = 8;
-
-/// A set of witnesses with its digest.
-#[derive(Clone, Default)]
-struct Wish {
-    set: WitnessSet,
-    digest: Digest,
-}
 
 /// A record that the disk has yet to sync.
 struct Unsaved {
@@ -94,26 +88,33 @@ pub(crate) struct Epochs {
     is_leaving: bool,
     /// See [`Mesh::set_recalling`](crate::Mesh::set_recalling).
     pub is_recalling: bool,
-    /// The roster's wish, and the run of terms that it is for.
-    filed: (Wish, usize),
-    /// The wish that this node tells of, and since when.
-    wish: (Wish, Time),
+    /// The roster disowns blocks that this node [defends](Recovered::defended). Witnesses that it had chosen would close
+    /// their heights, so the node wishes for no handover.
+    pub is_objecting: bool,
+    wishes: Wishes,
+    /// The run of terms that the roster's wish is for.
+    run: usize,
     /// The epoch that the roster's `genesis` names, if the roster has its witnesses.
     genesis: Option<Epoch>,
     /// The roster's line.
     line: Option<Genesis>,
     /// The record says that this node is in office, and the node has not copied since its start.
     is_returning: bool,
+    /// Since its start this node has neither been in office nor seen an epoch begin, so its record may be an old one.
+    may_be_restored: bool,
     /// Some public members beyond the wish, who may know of an epoch although the wished witnesses do not.
     onlookers: Vec<PublicKey>,
     /// Since when enough members have agreed to a founding that no `genesis` names.
     foundable_since: Option<Time>,
     /// Since when most of the predecessors have been seen in office still, and whether that is long.
     abandoned: Option<(Time, bool)>,
+    bearings: Bearings,
     roll: Roll,
     call_until: Time,
     fetch: Option<Fetch>,
     copy: Option<Copy>,
+    /// Inherited blocks that cannot have been confirmed, for the table to forget.
+    pub refuted: Vec<BlockName>,
 }
 
 impl Epochs {
@@ -127,23 +128,27 @@ impl Epochs {
             origin: recovered.origin,
             handed_over_at: None,
             is_returning: record.as_ref().is_some_and(|record| record.phase == Phase::InOffice),
+            may_be_restored: record.is_some(),
             record,
             unsaved: None,
             is_active: false,
             is_hidden: false,
             is_leaving: false,
             is_recalling: false,
-            filed: Default::default(),
-            wish: Default::default(),
+            is_objecting: !recovered.defended.is_empty(),
+            wishes: Wishes::default(),
+            run: 0,
             genesis: None,
             line: None,
             onlookers: Vec::new(),
             foundable_since: None,
             abandoned: None,
+            bearings: Bearings::default(),
             roll,
             call_until: Time::ZERO,
             fetch: None,
             copy: None,
+            refuted: Vec::new(),
         }
     }
 
@@ -163,7 +168,7 @@ impl Epochs {
     pub fn office(&self) -> Office<'_> {
         Office {
             post: self.post(),
-            witnesses: self.epoch().map_or(&self.filed.0.set, |epoch| &epoch.witnesses),
+            witnesses: self.epoch().map_or(&self.wishes.filed().set, |epoch| &epoch.witnesses),
             predecessors: (self.epoch().map(|epoch| &epoch.predecessors))
                 .filter(|_| matches!(self.abandoned, Some((_, true)))),
         }
@@ -181,7 +186,19 @@ impl Epochs {
         };
         let (number, epoch, parent) = (self.epoch())
             .map_or((0, NONE, NONE), |epoch| (epoch.number, epoch.digest(), epoch.parent));
-        Post { phase, number, epoch, parent, wish: self.wish.0.digest }
+        let wish = if self.objects() { NONE } else { self.wishes.told().digest };
+        Post { phase, number, epoch, parent, wish }
+    }
+
+    /// Whether the witnesses that this node's post wishes for have been seen in office.
+    pub fn is_granted(&self) -> bool {
+        self.is_established()
+            && self.epoch().is_some_and(|epoch| epoch.witnesses == self.wishes.told().set)
+    }
+
+    /// The digest of the witnesses that the roster in force wishes for.
+    pub fn filed_wish(&self) -> Digest {
+        self.wishes.filed().digest
     }
 
     pub fn limits(&self) -> &Limits {
@@ -203,6 +220,20 @@ impl Epochs {
         self.copy.as_ref().map(|copy| &copy.owed)
     }
 
+    /// Whether this witness has returned on the word of too few others to know all that it has vouched for.
+    pub fn is_unsure(&self) -> bool {
+        self.rest().is_some_and(|rest| rest.is_bare)
+    }
+
+    /// Whether a witness that has yet to answer may show that the inherited blocks at a height are strays.
+    pub fn may_refute(&self, height: Height) -> bool {
+        self.is_returning || self.rest().is_some_and(|rest| rest.refutable.contains(&height))
+    }
+
+    fn rest(&self) -> Option<&Rest> {
+        self.copy.as_ref()?.rest.as_ref()
+    }
+
     /// The blocks that this node's sources may have confirmed at a height, the likeliest first.
     pub fn names_to_copy(&self, height: Height) -> impl Iterator<Item = BlockHash> {
         self.copy.iter().flat_map(move |copy| copy.names_at(height))
@@ -217,7 +248,7 @@ impl Epochs {
         let post =
             |key: &PublicKey| if *key == self.me { Some(&own) } else { self.roll.present(key) };
         let is_up = |key: &PublicKey| post(key).is_some_and(|post| epoch.is_served_by(post));
-        let (witnesses, wish) = (&epoch.witnesses, &self.filed.0);
+        let (witnesses, wish) = (&epoch.witnesses, self.wishes.filed());
         let (witnesses_up, witnesses_needed) =
             witnesses.progress(is_up, |up| witnesses.is_quorum(up));
         let is_changing = !wish.set.is_empty() && wish.set != *witnesses;
@@ -240,7 +271,8 @@ impl Epochs {
             absent: witnesses.keys().filter(|key| !is_up(key)).collect(),
             is_witness: witnesses.contains(&self.me),
             is_in_office: own.is_in_office(),
-            blocks_to_copy: self.owed().map_or(0, |owed| owed.count),
+            blocks_to_copy: (self.owed().map_or(0, |owed| owed.count))
+                .max(self.rest().map_or(0, |rest| rest.put_off.len())),
             is_changing,
             change_waits_for: concerned
                 .into_iter()
@@ -252,17 +284,15 @@ impl Epochs {
     // ---- Input ----
 
     pub fn handle_roster(&mut self, now: Time, roster: &Roster, next_height: Height) {
-        let set = roster.wish(next_height.0);
-        self.filed = (Wish { digest: set.digest(), set }, roster.terms().run_of(next_height.0));
-        if self.wish.0.set.is_empty() {
-            self.wish = (self.filed.0.clone(), now);
-        }
+        self.wishes.file(now, roster.wish(next_height.0));
+        self.run = roster.terms().run_of(next_height.0);
         let others = roster
             .public_members()
             .map(|member| member.key)
-            .filter(|key| *key != self.me && !self.filed.0.set.contains(key));
+            .filter(|key| *key != self.me && !self.wishes.filed().set.contains(key));
         let (before, after) = others.partition::<Vec<_>, _>(|key| *key < self.me);
         self.onlookers = after.into_iter().chain(before).take(ONLOOKERS).collect();
+        self.bearings.handle_roster();
         self.line = roster.genesis();
         self.genesis = roster.genesis().and_then(|genesis| {
             let heights = [next_height.0, genesis.above.saturating_add(1)].into_iter();
@@ -313,11 +343,14 @@ impl Epochs {
         from: PublicKey,
         (digest, page): (Digest, u8),
         bytes: &[u8],
+        roster: &Roster,
     ) {
         let fetch = self.fetch.as_mut().filter(|fetch| fetch.digest == digest);
         if let Some(epoch) = fetch.and_then(|fetch| fetch.handle_page(now, from, page, bytes))
             && self.unsaved.is_none()
-            && self.should_follow(now, (epoch.number, digest, epoch.parent))
+            && let other = (epoch.number, digest, epoch.parent)
+            && (self.should_follow(now, other)
+                || self.is_guided_to(now, other) && self.bearings.accept(&epoch, roster))
         {
             self.move_to(now, epoch);
         }
@@ -364,7 +397,7 @@ impl Epochs {
             self.handed_over_at = Some(now);
         }
         if self.epoch() != Some(&record.epoch)
-            || record.phase == Phase::InOffice && !self.is_returning
+            || record.phase == Phase::InOffice && self.phase() != Phase::InOffice
         {
             (self.fetch, self.copy) = (None, None);
         }
@@ -381,25 +414,28 @@ impl Epochs {
         &mut self,
         now: Time,
         stamp: u64,
-        cut_off: &[PublicKey],
+        (cut_off, pins): (&[PublicKey], &[Pin]),
         own: &Holdings<'_>,
     ) -> Vec<(PeerId, Frame<'static>)> {
         let (roster, next_height) = (own.table.roster(), own.next_height());
-        if self.filed.1 != roster.terms().run_of(next_height.0) {
+        if self.run != roster.terms().run_of(next_height.0) {
             self.handle_roster(now, roster, next_height);
         }
         if !self.is_active {
             return Vec::new();
         }
+        self.may_be_restored &= !self.post().is_in_office();
         self.review_establishment(now);
         self.review_abandonment(now);
         self.review_wish(now);
+        let may_be_lost = self.phase() == Phase::Empty || self.is_returning_heavily();
+        self.bearings.review(now, may_be_lost, roster, self.me);
         let mut requests = Vec::new();
         if self.unsaved.is_none() {
             if let Some(epoch) = self.next_epoch(now, &mut requests) {
                 self.move_to(now, epoch);
             } else if self.is_candidate() {
-                self.take_office(now, stamp, cut_off, own, &mut requests);
+                self.take_office(now, stamp, (cut_off, pins), own, &mut requests);
             }
         }
         let wanted = if self.is_listening(now) { self.concerned().collect() } else { Vec::new() };
@@ -442,15 +478,32 @@ impl Epochs {
     }
 
     fn review_wish(&mut self, now: Time) {
-        let ((filed, _), (wish, since)) = (&self.filed, &self.wish);
-        let is_granted = |epoch: &Epoch| self.is_established() && epoch.witnesses == wish.set;
-        if filed.digest != wish.digest
-            && self.handed_over_at.is_none_or(|at| now - at >= SERVE_FOR)
-            && (now - *since >= KEEP_WISH_FOR || self.epoch().is_none_or(is_granted))
+        let told = self.wishes.told().digest;
+        if self.wishes.filed().digest == told
+            || self.handed_over_at.is_some_and(|at| now - at < SERVE_FOR)
         {
-            self.wish = (filed.clone(), now);
+            return;
+        }
+        let is_granted = self.epoch().is_none() || self.is_granted();
+        let mut wishes = std::mem::take(&mut self.wishes);
+        if let Some(epoch) = self.epoch()
+            && !self.roll.all_fresh(now).any(|post| post.parent == epoch.digest())
+        {
+            wishes.join(now, |later| {
+                let tells =
+                    |post: &Post| post.epoch == epoch.digest() && later.contains(&post.wish);
+                epoch
+                    .witnesses
+                    .meets_every_quorum(|key| self.roll.fresh(now, key).is_some_and(tells))
+            });
+        }
+        if wishes.told().digest == told {
+            wishes.renew(now, is_granted);
+        }
+        if wishes.told().digest != told {
             self.roll.stir(now);
         }
+        self.wishes = wishes;
     }
 
     /// The epoch to move to, if this node has it. Otherwise it may ask for a page of one.
@@ -471,8 +524,10 @@ impl Epochs {
         let others =
             BTreeSet::from_iter(others.map(|post| (Reverse(post.number), post.epoch, post.parent)));
         let mut others =
-            others.into_iter().map(|(Reverse(number), digest, parent)| (number, digest, parent));
-        let Some((_, digest, _)) = others.find(|&other| self.should_follow(now, other)) else {
+            others.iter().map(|&(Reverse(number), digest, parent)| (number, digest, parent));
+        let led = others.clone().find(|&other| self.should_follow(now, other));
+        let led = led.or_else(|| others.find(|&other| self.is_guided_to(now, other)));
+        let Some((_, digest, _)) = led else {
             self.fetch = None;
             let wished = self.wished_epoch(now);
             let is_founding = wished.as_ref().is_some_and(Epoch::is_founding);
@@ -500,7 +555,7 @@ impl Epochs {
                 || (post.number.checked_sub(1), post.parent) == (Some(number), digest)
         });
         let Some(own) = self.epoch() else {
-            return !self.has_ended(number) && self.wish.0.set.is_third(names);
+            return !self.has_ended(number) && self.wishes.told().set.is_third(names);
         };
         if number > own.number {
             // Those who have handed over may since have turned hostile.
@@ -508,7 +563,7 @@ impl Epochs {
                 !self.is_established() && own.predecessors.is_third(&names);
             is_led_by_predecessors
                 || own.witnesses.is_third(&names)
-                || self.wish.0.set.is_third(&names)
+                || self.wishes.told().set.is_third(&names)
         } else if (number, parent) != (own.number, own.parent)
             || self.is_established() && !own.is_founding()
         {
@@ -521,9 +576,16 @@ impl Epochs {
         }
     }
 
+    /// Whether this node's [bearings] point to such an epoch.
+    fn is_guided_to(&self, now: Time, (number, digest, _): (u64, Digest, Digest)) -> bool {
+        let names = self.those(now, |post| (post.number, post.epoch) == (number, digest));
+        self.epoch().map_or(!self.has_ended(number), |own| number > own.number)
+            && self.bearings.lead_to(digest, names)
+    }
+
     /// The epoch that would give this node's wish the office, unless it has it or needs another founding.
     fn epoch_for_wish(&self) -> Option<Epoch> {
-        let wish = &self.wish.0.set;
+        let wish = &self.wishes.told().set;
         match self.epoch() {
             _ if wish.is_empty() => None,
             Some(own) => (own.witnesses != *wish).then(|| own.child(wish.clone())),
@@ -534,8 +596,8 @@ impl Epochs {
 
     /// That epoch, once enough members wish for it too.
     fn wished_epoch(&self, now: Time) -> Option<Epoch> {
-        let (own, Wish { set: wish, .. }) = (self.post(), &self.wish.0);
-        if own.epoch != NONE && !own.has_taken_office() {
+        let (own, wish) = (self.post(), &self.wishes.told().set);
+        if own.epoch != NONE && !own.has_taken_office() || self.objects() {
             return None;
         }
         let next = self.epoch_for_wish()?;
@@ -570,7 +632,7 @@ impl Epochs {
     }
 
     fn is_candidate(&self) -> bool {
-        (self.phase() != Phase::InOffice || self.is_returning)
+        (self.phase() != Phase::InOffice || self.is_returning || self.rest().is_some())
             && self.epoch().is_some_and(|epoch| epoch.witnesses.contains(&self.me))
     }
 
@@ -578,27 +640,52 @@ impl Epochs {
         &mut self,
         now: Time,
         stamp: u64,
-        cut_off: &[PublicKey],
+        (cut_off, pins): (&[PublicKey], &[Pin]),
         own: &Holdings<'_>,
         requests: &mut Vec<(PublicKey, Frame<'static>)>,
     ) {
-        let (post, roster, floor) = (self.post(), own.table.roster(), own.table.floor());
+        let (mut post, roster, floor) = (self.post(), own.table.roster(), own.table.floor());
+        if self.rest().is_some() {
+            post.phase = Phase::Returning;
+        }
         let Some(record @ Record { epoch, phase, limits, .. }) = &self.record else { return };
         let posts = self.concerned().filter_map(|key| Some((key, self.roll.last(&key)?))).collect();
         let awaits_posts = self.concerned().any(|key| self.roll.last(&key).is_none());
+        let producers = Candidate::producers_to_hear(self.me, &post, epoch, roster);
+        let may_have_served = self.may_be_restored && self.is_under_way(epoch);
+        let third = Candidate::third_member(epoch, roster).filter(|key| {
+            let is_in_reach = roster.standing_of(key) == Standing::Public
+                || pins.iter().any(|pin| pin.key == *key);
+            post.phase == Phase::Empty && is_in_reach && self.is_under_way(epoch)
+        });
         let may_begin = self.line.is_none_or(|line| line.open);
-        let candidate =
-            Candidate { me: self.me, post, epoch, limits, cut_off, posts, may_begin, awaits_posts };
+        let candidate = Candidate {
+            me: self.me,
+            post,
+            epoch,
+            limits,
+            cut_off,
+            posts,
+            may_begin,
+            awaits_posts,
+            may_have_served,
+            producers,
+            third,
+        };
         let copy = self.copy.get_or_insert_with(|| {
             let has_legacy = *phase == Phase::Migrated && epoch.number == 0;
             let legacy =
                 has_legacy.then(|| Legacy::of(record.is_from_copies, roster, own.next_height()));
             Copy::new(now, stamp, floor, legacy)
         });
-        match copy.conclude(now, &candidate, own.table) {
-            Some(_) if self.is_returning => {
-                (self.is_returning, self.copy) = (false, None);
-                return;
+        let concluded = copy.conclude(now, &candidate, own.table);
+        self.refuted.extend(copy.take_refuted());
+        match concluded {
+            Some(_) if post.phase == Phase::Returning => {
+                self.is_returning = false;
+                if !copy.keep_rest(&candidate, own.table) {
+                    return self.copy = None;
+                }
             }
             Some(limits) => {
                 return self.save(now, Record { phase: Phase::InOffice, limits, ..record.clone() });
@@ -608,7 +695,10 @@ impl Epochs {
         let post_of = |key: &PublicKey| self.roll.fresh(now, key).copied();
         let has_moved = |key: &PublicKey| post_of(key).is_some_and(|post| epoch.is_named_by(&post));
         let sources = epoch.predecessors.keys().chain(epoch.witnesses.keys()).filter(has_moved);
-        let sources = sources.chain(copy.legacy_members()).filter(|key| *key != self.me);
+        let sources = sources
+            .chain(copy.legacy_members())
+            .chain(candidate.producers.iter().copied().chain(third))
+            .filter(|key| *key != self.me);
         let sources = BTreeMap::from_iter(
             sources.filter_map(|key| Some((roster.find(&key)?, post_of(&key)))),
         );
@@ -620,7 +710,7 @@ impl Epochs {
     /// Whether this node needs posts beyond those that the answers to its polls bring.
     fn is_listening(&self, now: Time) -> bool {
         let Some(epoch) = self.epoch() else { return true };
-        let wish = &self.wish.0.set;
+        let wish = &self.wishes.told().set;
         let has_a_say = epoch.witnesses.contains(&self.me) || wish.contains(&self.me);
         now < self.call_until
             || self.is_hidden
@@ -634,7 +724,7 @@ impl Epochs {
             self.epoch().into_iter().flat_map(|epoch| [&epoch.witnesses, &epoch.predecessors]);
         let onlookers =
             self.asks_onlookers().then_some(&self.onlookers).into_iter().flatten().copied();
-        sets.chain([&self.wish.0.set])
+        sets.chain([&self.wishes.told().set, self.bearings.guides()])
             .flat_map(WitnessSet::keys)
             .filter(|key| *key != self.me)
             .chain(onlookers)
@@ -642,9 +732,16 @@ impl Epochs {
 
     /// Whether this node may be about to begin an epoch, or to revive one by its own weight.
     fn asks_onlookers(&self) -> bool {
-        let Some(epoch) = self.epoch() else { return self.line.is_none() };
-        self.is_returning && epoch.witnesses.is_third(|key| *key == self.me)
+        if self.epoch().is_none() {
+            return self.line.is_none();
+        }
+        self.is_returning_heavily()
             || self.phase() == Phase::Empty && self.line.is_some_and(|line| line.open)
+    }
+
+    fn is_returning_heavily(&self) -> bool {
+        let is_heavy = |epoch: &Epoch| epoch.witnesses.is_third(|key| *key == self.me);
+        self.is_returning && self.epoch().is_some_and(is_heavy)
     }
 
     /// Whether a member, which may be this node, has a fresh post that passes a test.
@@ -653,6 +750,15 @@ impl Epochs {
         move |key| {
             if *key == self.me { test(&own) } else { self.roll.fresh(now, key).is_some_and(&test) }
         }
+    }
+
+    fn is_under_way(&self, epoch: &Epoch) -> bool {
+        let mut posts = self.concerned().filter_map(|key| self.roll.last(&key));
+        posts.any(|post| epoch.is_named_by(&post) && has_begun(&post))
+    }
+
+    fn objects(&self) -> bool {
+        self.is_objecting && self.epoch().is_some()
     }
 
     fn is_established(&self) -> bool {
@@ -670,6 +776,7 @@ impl Epochs {
     }
 
     fn move_to(&mut self, now: Time, epoch: Epoch) {
+        self.may_be_restored &= self.is_under_way(&epoch);
         let phase = if self.phase() == Phase::InOffice { Phase::Between } else { self.phase() };
         let is_from_copies = (self.record.as_ref())
             .map_or(self.origin == Origin::Copies, |record| record.is_from_copies);

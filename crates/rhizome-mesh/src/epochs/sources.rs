@@ -71,6 +71,12 @@ pub(super) struct Candidate<'a> {
     pub may_begin: bool,
     /// A member that may know of a later epoch has yet to answer.
     pub awaits_posts: bool,
+    /// The epoch had begun when this process first heard of it, so an old disk may have forgotten an office there.
+    pub may_have_served: bool,
+    /// See [`Candidate::producers_to_hear`].
+    pub producers: Vec<PublicKey>,
+    /// See [`Candidate::third_member`].
+    pub third: Option<PublicKey>,
 }
 
 /// The ways to take office. Each says whose word is enough.
@@ -80,10 +86,13 @@ pub(super) enum Way {
     Handover,
     /// A third of the epoch's own witnesses have taken office, and have copied from the predecessors.
     Late,
+    /// The witness is a quorum alone and has lost its disk. All the others and all producers are in its epoch and have
+    /// answered, so each block that it has confirmed is named by its producer at least.
+    Everyone,
     /// The witness was in office before its start, and most of the others have answered.
     Return,
     /// The same with a bare quorum that includes the witness, after the others have had time. Two of three equals could
-    /// otherwise not restart.
+    /// otherwise not restart. The witness stays [unsure](super::Epochs::is_unsure) until it has heard the third.
     BareReturn,
 }
 
@@ -113,6 +122,16 @@ impl Sources<'_> {
         let has_inherited = match self.way {
             Way::Return => return witnesses.is_most(&names) && has_most_others(),
             Way::BareReturn => return witnesses.is_quorum(&names),
+            Way::Everyone => {
+                let is_sound = self.those(votes, |post| {
+                    (post.epoch, post.wish) == (own.epoch, own.wish)
+                        && !matches!(post.phase, Phase::Empty | Phase::Migrated)
+                });
+                let producers = &self.candidate.producers;
+                let others = witnesses.keys().filter(|key| *key != me);
+                return !producers.is_empty()
+                    && others.chain(producers.iter().copied()).all(|key| is_sound(&key));
+            }
             Way::Handover => {
                 predecessors.is_quorum(&names)
                     && self.has_no_loss(predecessors, votes, epoch.is_founding())
@@ -127,19 +146,29 @@ impl Sources<'_> {
         };
         // A witness with an empty disk may have given receipts in this very epoch.
         has_inherited
+            && (!self.candidate.may_have_served || has_most_others())
             && (own.phase != Phase::Empty
-                || self.has_no_loss(witnesses, votes, true) && has_most_others())
+                || self.has_no_loss(witnesses, votes, true)
+                    && has_most_others()
+                    && self.candidate.third.iter().all(&names))
     }
 
-    /// Whether a returning witness may leave out a block that these members hold: they are few, or it had no quorum
-    /// even with the witness's own receipt.
-    pub fn is_stray(&self, holds: Votes<'_>) -> bool {
-        let (candidate, witnesses) = (self.candidate, &self.candidate.epoch.witnesses);
-        let lacks = |key: &PublicKey| !holds(key);
-        let denies = self.those(&lacks, |post| candidate.epoch.is_served_by(post));
+    /// Whether a returning witness may leave out a block that these members lack: it had no quorum even with the
+    /// witness's own receipt.
+    pub fn is_stray(&self, lacks: Votes<'_>) -> bool {
+        let epoch = self.candidate.epoch;
+        let denies = self.those(lacks, |post| epoch.is_served_by(post));
+        self.is_return() && epoch.witnesses.meets_every_quorum(denies)
+    }
+
+    /// Whether it may take office before it knows that. The block can have been confirmed only if the witness's disk
+    /// is old, and a copy would make a producer's stray pass for a confirmed block.
+    pub fn may_put_off(&self, holds: Votes<'_>) -> bool {
+        self.is_return() && !self.judges().is_third(holds) && !self.candidate.is_heavy()
+    }
+
+    pub fn is_return(&self) -> bool {
         matches!(self.way, Way::Return | Way::BareReturn)
-            && (!witnesses.is_third(holds) && !candidate.is_heavy()
-                || !witnesses.is_quorum(|key| !denies(key)))
     }
 
     /// Whether these members of a set cannot all have lost a confirmed block with their disks. Nothing is confirmed
@@ -155,7 +184,6 @@ impl Sources<'_> {
         if set.meets_every_quorum(self.those(votes, is_sound)) {
             return true;
         }
-        let has_begun = |post: &Post| matches!(post.phase, Phase::Established | Phase::Returning);
         let is_early = self.those(votes, |post| {
             post.epoch == epoch.digest() && !has_begun(post) && !is_behind(post)
         });
@@ -182,6 +210,30 @@ impl Sources<'_> {
 }
 
 impl Candidate<'_> {
+    /// The producer that two witnesses serve in a roster of three. Either confirms its blocks, so one that has lost
+    /// its disk must hear the producer too.
+    pub fn third_member(epoch: &Epoch, roster: &Roster) -> Option<PublicKey> {
+        let mut producers = roster.producers().iter().map(|&id| roster.member(id).key);
+        let are_three = epoch.witnesses.len() == 2 && roster.len() == 3;
+        producers.find(|key| are_three && !epoch.witnesses.contains(key))
+    }
+
+    /// The producers, if a witness with this post may take office on [everyone's](Way::Everyone) word. It may not if it
+    /// produces too, or if it could have handed over to other witnesses by itself.
+    pub fn producers_to_hear(
+        me: PublicKey,
+        post: &Post,
+        epoch: &Epoch,
+        roster: &Roster,
+    ) -> Vec<PublicKey> {
+        let producers = || roster.producers().iter().map(|&id| roster.member(id).key);
+        let may = post.phase == Phase::Empty
+            && epoch.witnesses.is_quorum(|key| *key == me)
+            && post.wish == epoch.witnesses.digest()
+            && producers().all(|key| key != me);
+        if may { producers().collect() } else { Vec::new() }
+    }
+
     /// Whether a returning witness may be in an epoch that has ended, and weighs too much for the others to lead it on:
     /// most of those that have answered, by heads, are in a later one. They have not just abandoned a handover, since
     /// they have taken office there, or have another roster.
@@ -202,4 +254,9 @@ impl Candidate<'_> {
     pub fn is_heavy(&self) -> bool {
         self.epoch.witnesses.is_third(|key| *key == self.me)
     }
+}
+
+/// Whether a member has seen its epoch serve, or may have.
+pub(super) fn has_begun(post: &Post) -> bool {
+    matches!(post.phase, Phase::Established | Phase::Returning)
 }

@@ -40,6 +40,18 @@ impl<B: Backend> Mesh<B> {
         self.epochs.status()
     }
 
+    /// At a node with no [epoch's status](Self::epoch_status): whether its pins say that other witnesses are in office
+    /// than its roster wishes for.
+    pub fn awaits_handover(&self) -> bool {
+        self.epoch_status().is_none() && self.polls.awaits_handover_to(self.epochs.filed_wish())
+    }
+
+    /// At such a node: how many older blocks of its window it has yet to fetch. A witness counts those in its status.
+    pub fn older_blocks_lacked(&self) -> usize {
+        let own = Holdings { table: &self.table, gate: &self.gate };
+        if self.epoch().is_some() { 0 } else { self.polls.older_blocks_lacked(&own) }
+    }
+
     /// Asks the witnesses for their epochs, since others may be in office.
     pub fn call_roll(&mut self, now: Time) {
         self.epochs.call_roll(now);
@@ -60,9 +72,9 @@ impl<B: Backend> Mesh<B> {
     /// Whether it never gives a receipt for this block. A closed height may be bound to one that it has inherited.
     pub fn rules_out(&self, name: BlockName) -> bool {
         let bound = self.epochs.limits().bound_to(name.height, &self.table).map(SignedHeader::name);
-        // A restored witness may have vouched for the rival.
-        (self.epochs.closed().contains(name.height) || self.table.is_contested(name.height))
-            && bound != Some(name)
+        let is_contested =
+            self.table.is_contested(name.height) && !self.epochs.may_refute(name.height);
+        (self.epochs.closed().contains(name.height) || is_contested) && bound != Some(name)
             || self.table.is_skipped(name.height)
     }
 
@@ -71,15 +83,29 @@ impl<B: Backend> Mesh<B> {
         self.roster().genesis().is_some_and(|line| height.0 <= line.above)
     }
 
-    /// The one block at a height that gets this node's receipt now. It is stored, and the host has a use for it. A rival
-    /// that the host has fetched gets none.
+    /// The one block at a height that gets this node's receipt now. That is its [choice](Self::chosen), unless the
+    /// node would not name the block to other witnesses.
     pub fn vouched(&self, height: Height) -> Option<BlockName> {
+        self.chosen(height).filter(|&name| !self.table.is_premature(name))
+    }
+
+    /// The one block at a height for which this node counts itself as a witness. It is stored, and the host has a use
+    /// for it. A rival that the host has fetched is not.
+    pub fn chosen(&self, height: Height) -> Option<BlockName> {
+        // With an old disk, this node may have vouched for another producer's block.
+        let roster = self.roster();
+        let mut producers =
+            roster.producers().iter().filter(|&&id| roster.may_produce(id, height.0));
+        if self.epochs.is_unsure() && producers.nth(1).is_some() {
+            return None;
+        }
         let header = match self.epochs.limits().bound_to(height, &self.table) {
             Some(header) => Some(header).filter(|header| {
                 self.holds(header.name())
                     || !self.table.is_cancelled(header.name())
                         && self.gate.admits(header, &self.table)
             }),
+            None if self.table.is_contested(height) => None,
             None => self.header(height).filter(|header| self.holds(header.name())),
         };
         header.map(SignedHeader::name).filter(|&name| !self.rules_out(name))
@@ -144,12 +170,15 @@ impl<B: Backend> Mesh<B> {
     }
 
     pub(super) fn review_epoch(&mut self, now: Time) {
+        self.epochs.is_objecting = !self.polls.defended.is_empty();
         // Another survey may begin at the same time, and must have another stamp.
         let (own, stamp) =
             (Holdings { table: &self.table, gate: &self.gate }, self.polls.stamp(now).swap_bytes());
-        for (member, request) in self.epochs.handle_upkeep(now, stamp, self.polls.cut_off(), &own) {
+        let peers = (self.polls.cut_off(), &self.multicast.config.pins[..]);
+        for (member, request) in self.epochs.handle_upkeep(now, stamp, peers, &own) {
             self.multicast.ask(now, member, &request);
         }
+        self.epochs.refuted.drain(..).for_each(|name| self.table.inherited.forget(name));
         self.multicast.out.events.extend(self.epochs.poll_save(now).map(Event::Epoch));
     }
 }

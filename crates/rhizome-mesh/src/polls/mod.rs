@@ -12,6 +12,7 @@
 //! - Votes of two epochs are never counted together.
 
 mod answer;
+mod health;
 mod heights;
 mod holdings;
 mod lot;
@@ -371,6 +372,10 @@ impl Polls {
         self.former.take_if(|former| now - former.ended_at > STALE_AFTER);
         self.review(now, own);
         self.review_defended(own.table.floor());
+        // Pins that have just started catch up only on this node's word. So it makes do with theirs, as after a start.
+        if self.witnesses.panel.is_of_dependants(&config.roster) && self.is_stale(now) {
+            self.asker.is_settled = false;
+        }
     }
 
     /// Whether the lot answers and vouches for this node, and the witnesses have been read lately.
@@ -437,7 +442,7 @@ impl Polls {
         &mut self,
         now: Time,
         (from, Poll { stamp, hops, max_age, is_for_denial, room }): (PeerId, Poll),
-        (post, closed): (Post, &Spans),
+        (post, is_granted, closed): (Post, bool, &Spans),
         table: &Table,
     ) -> PollAnswer {
         // The asker's own word would bring it nothing.
@@ -458,7 +463,19 @@ impl Polls {
         let needs = answer.fit(room, oldest) as u16;
         let (Answer { is_firm, is_cut, floor, held, used, .. }, is_settled) =
             (answer, self.asker.is_settled);
-        PollAnswer { stamp, post, is_settled, is_firm, is_cut, age, floor, needs, held, used }
+        PollAnswer {
+            stamp,
+            post,
+            is_settled,
+            is_firm,
+            is_granted,
+            is_cut,
+            age,
+            floor,
+            needs,
+            held,
+            used,
+        }
     }
 
     /// Makes an answer speak for those whom this node goes by, and returns its age. Without a quorum's recent word the

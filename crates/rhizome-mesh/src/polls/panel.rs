@@ -146,6 +146,11 @@ impl Panel {
         matches!(self.kind, Kind::Pins { .. })
     }
 
+    /// Whether the members go by this node's word in turn, since no other member is public.
+    pub fn is_of_dependants(&self, roster: &Roster) -> bool {
+        self.kind == Kind::Filed && roster.public_len() < 2
+    }
+
     /// The set without this node.
     pub fn others(&self) -> WitnessSet {
         self.set.filter(|key| *key != self.me)
@@ -230,7 +235,7 @@ impl Panel {
             Kind::Epoch(_) | Kind::Filed => {
                 let is_lost = !self.has_vote && !is_settled;
                 self.set.is_over_a_third(|key| *key != self.me && votes(key))
-                    || is_lost && self.set.filter(|key| *key != self.me).is_quorum(votes)
+                    || is_lost && self.others().is_quorum(votes)
             }
             Kind::Pins { are_peers: false } => {
                 WitnessSet::of_equals(self.members.iter().map(|&(_, key)| key)).is_most(votes)
@@ -241,7 +246,7 @@ impl Panel {
 
     /// How many other members have voted, and how many would be `enough`.
     pub fn progress(&self, votes: Votes<'_>, enough: impl Fn(Votes<'_>) -> bool) -> (usize, usize) {
-        let (agreed, needed) = self.set.filter(|key| *key != self.me).progress(votes, enough);
+        let (agreed, needed) = self.others().progress(votes, enough);
         (agreed, needed.max(1))
     }
 }

@@ -48,6 +48,13 @@ impl Inherited {
         }
     }
 
+    /// Forgets a stray. The log keeps it, so after a start the witness asks about it again.
+    pub fn forget(&mut self, name: BlockName) {
+        if let Some(at_height) = self.0.get_mut(&name.height) {
+            at_height.retain(|block| block.header.name() != name);
+        }
+    }
+
     /// Forgets the blocks up to a height.
     pub fn prune(&mut self, height: Height) {
         self.0.retain(|&other, _| other > height);
@@ -69,6 +76,11 @@ impl Inherited {
     /// Each height's first block, highest first.
     pub fn newest_first(&self) -> impl Iterator<Item = &Heirloom> + Clone {
         self.0.values().rev().filter_map(|at_height| at_height.first())
+    }
+
+    /// The heights at which the disk has inherited blocks, highest first. Some may be [forgotten](Self::forget).
+    pub fn heights_on_disk(&self) -> impl Iterator<Item = Height> {
+        self.0.keys().rev().copied()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Heirloom> {

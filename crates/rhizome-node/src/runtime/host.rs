@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rhizome_mesh::{Block, BlockName, Event, Height, Time};
 use rhizome_transport::{Holdings, Host, Mesh, Publish};
 use tokio::sync::{oneshot, watch};
-use tracing::warn;
+use tracing::{error, warn};
 
 use super::beginnings::Beginnings;
 use super::checks::Checks;
@@ -24,7 +24,7 @@ use crate::sans_io::{Note, Part, Priority, Request, Requests, StreamCall, Stream
 use crate::store::Store;
 use crate::{BlockError, NotReady, PublishError};
 
-/// Becomes `Some` when the wait for copies is over. All who wait for one height share it.
+/// Becomes `Some` when the wait for copies is over. All who wait for one block share it.
 pub type Verdict = watch::Receiver<Option<Confirmation>>;
 
 pub struct NodeHost {
@@ -41,8 +41,10 @@ pub struct NodeHost {
     pub chain: Chain,
     objection: Objection,
     stall: Stall,
-    /// The callers who wait for copies, of as many heights as `chain` waits for.
-    confirming: BTreeMap<Height, watch::Sender<Option<Confirmation>>>,
+    /// What [`Chain::is_outdated`] said in the last turn.
+    is_outdated: bool,
+    /// The callers who wait for copies, of as many blocks as `chain` waits for.
+    confirming: BTreeMap<BlockName, watch::Sender<Option<Confirmation>>>,
 }
 
 impl NodeHost {
@@ -62,6 +64,7 @@ impl NodeHost {
             chain,
             objection,
             stall,
+            is_outdated: false,
             confirming,
         }
     }
@@ -73,7 +76,7 @@ impl NodeHost {
     /// See [`Chain::confirm`].
     pub fn confirm(driver: &mut Driver, name: BlockName) -> Verdict {
         driver.host.chain.confirm(driver.now(), &mut driver.mesh, &*driver.host.shared, name);
-        driver.host.confirming.entry(name.height).or_default().subscribe()
+        driver.host.confirming.entry(name).or_default().subscribe()
     }
 
     /// See [`Streams::feed`].
@@ -188,19 +191,32 @@ impl NodeHost {
         }
     }
 
+    /// Does what the chain has come to need.
+    fn follow_chain(&mut self, now: Time, mesh: &Mesh) {
+        while let Some(save) = self.chain.poll_save(now) {
+            self.submit(Request::Write(Priority::Live, Write::Chain(save)));
+        }
+        let was_outdated = std::mem::replace(&mut self.is_outdated, self.chain.is_outdated(mesh));
+        if self.is_outdated && !was_outdated {
+            error!("{}", PublishError::Outdated);
+        }
+    }
+
     fn answer_callers(&mut self) {
+        while let Some(name) = self.chain.poll_confirmed() {
+            self.shared.notes.push(Note::Confirmed(name));
+        }
         while let Some(ended) = self.chain.poll_confirmation() {
             let Confirmation { height, copies, needed, .. } = ended;
             if ended.is_safe() {
                 self.stall.handle_confirmed();
-                self.shared.notes.push(Note::Confirmed(ended.name()));
             } else {
                 warn!(
                     height = height.0,
                     copies, needed, "too few other nodes have stored a block so far"
                 );
             }
-            if let Some(callers) = self.confirming.remove(&height) {
+            if let Some(callers) = self.confirming.remove(&ended.name()) {
                 callers.send_replace(Some(ended));
             }
         }
@@ -214,6 +230,7 @@ impl Host for NodeHost {
                 return;
             }
             self.chain.handle_message(now, mesh, &*self.shared, &message);
+            self.follow_chain(now, mesh);
             self.answer_callers();
         } else if let Some(request) = self.requests.for_event(event, Bytes::len) {
             self.submit(request);
@@ -240,6 +257,7 @@ impl Host for NodeHost {
             catch_up_bytes_waiting,
             unconfirmed: self.chain.unconfirmed(),
             unconfirmed_since: self.stall.since,
+            outdated: self.is_outdated,
         }
     }
 
@@ -284,6 +302,7 @@ impl Host for NodeHost {
             mesh.handle_unanswered(now, name);
         }
         self.chain.handle_timeout(now, mesh);
+        self.follow_chain(now, mesh);
         self.answer_callers();
         self.stall.review(now, self.chain.unconfirmed());
     }

@@ -263,6 +263,6 @@ impl Story {
                  lacks {lacking:?} above {floor}, is linked to {neighbours:?}"
             )
         };
-        (self.kind_of_stall(), self.running().into_iter().take(10).map(state).collect())
+        (Breach::Stall, self.running().into_iter().take(10).map(state).collect())
     }
 }

@@ -10,7 +10,6 @@ mod judges;
 mod positions;
 mod promises;
 mod rosters;
-mod stalls;
 mod tests;
 
 use std::collections::BTreeSet;
