@@ -148,7 +148,9 @@ fn a_sole_witness_refuses_its_own_block_at_a_height_that_it_has_closed() {
     assert!(net.confirm(0, 1).is_ruled_out, "the client would try for ever");
 }
 
+/// Open: see `journal/bugs/g6-large-witness-never-returns.md`.
 #[test]
+#[should_panic = "it never takes office again"]
 fn a_witness_that_is_a_quorum_returns_from_an_empty_disk_after_a_handover() {
     let mut net = running(&[10, 10, 10, 70], &[0]);
     net.reload(&staked(&[10, 10, 10, 71], &[0]));

@@ -198,7 +198,7 @@ impl Copy {
             has_heard_all && !candidate.awaits_posts || now - self.began >= LISTEN_FOR;
         let is_enough = |&way: &Way| sources(way).is_enough(&|_| true);
         let ways = if !is_returning {
-            Vec::from_iter([Way::Handover, Way::Late, Way::Everyone].into_iter().filter(is_enough))
+            Vec::from_iter([Way::Handover, Way::Late].into_iter().filter(is_enough))
         } else if candidate.is_heavy() && !has_listened || candidate.may_be_outdated() {
             Vec::new()
         } else {

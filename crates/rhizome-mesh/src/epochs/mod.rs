@@ -651,7 +651,6 @@ impl Epochs {
         let Some(record @ Record { epoch, phase, limits, .. }) = &self.record else { return };
         let posts = self.concerned().filter_map(|key| Some((key, self.roll.last(&key)?))).collect();
         let awaits_posts = self.concerned().any(|key| self.roll.last(&key).is_none());
-        let producers = Candidate::producers_to_hear(self.me, &post, epoch, roster);
         let may_have_served = self.may_be_restored && self.is_under_way(epoch);
         let third = Candidate::third_member(epoch, roster).filter(|key| {
             let is_in_reach = roster.standing_of(key) == Standing::Public
@@ -669,7 +668,6 @@ impl Epochs {
             may_begin,
             awaits_posts,
             may_have_served,
-            producers,
             third,
         };
         let copy = self.copy.get_or_insert_with(|| {
@@ -695,10 +693,8 @@ impl Epochs {
         let post_of = |key: &PublicKey| self.roll.fresh(now, key).copied();
         let has_moved = |key: &PublicKey| post_of(key).is_some_and(|post| epoch.is_named_by(&post));
         let sources = epoch.predecessors.keys().chain(epoch.witnesses.keys()).filter(has_moved);
-        let sources = sources
-            .chain(copy.legacy_members())
-            .chain(candidate.producers.iter().copied().chain(third))
-            .filter(|key| *key != self.me);
+        let sources =
+            sources.chain(copy.legacy_members()).chain(third).filter(|key| *key != self.me);
         let sources = BTreeMap::from_iter(
             sources.filter_map(|key| Some((roster.find(&key)?, post_of(&key)))),
         );

@@ -73,8 +73,6 @@ pub(super) struct Candidate<'a> {
     pub awaits_posts: bool,
     /// The epoch had begun when this process first heard of it, so an old disk may have forgotten an office there.
     pub may_have_served: bool,
-    /// See [`Candidate::producers_to_hear`].
-    pub producers: Vec<PublicKey>,
     /// See [`Candidate::third_member`].
     pub third: Option<PublicKey>,
 }
@@ -86,9 +84,6 @@ pub(super) enum Way {
     Handover,
     /// A third of the epoch's own witnesses have taken office, and have copied from the predecessors.
     Late,
-    /// The witness is a quorum alone and has lost its disk. All the others and all producers are in its epoch and have
-    /// answered, so each block that it has confirmed is named by its producer at least.
-    Everyone,
     /// The witness was in office before its start, and most of the others have answered.
     Return,
     /// The same with a bare quorum that includes the witness, after the others have had time. Two of three equals could
@@ -122,16 +117,6 @@ impl Sources<'_> {
         let has_inherited = match self.way {
             Way::Return => return witnesses.is_most(&names) && has_most_others(),
             Way::BareReturn => return witnesses.is_quorum(&names),
-            Way::Everyone => {
-                let is_sound = self.those(votes, |post| {
-                    (post.epoch, post.wish) == (own.epoch, own.wish)
-                        && !matches!(post.phase, Phase::Empty | Phase::Migrated)
-                });
-                let producers = &self.candidate.producers;
-                let others = witnesses.keys().filter(|key| *key != me);
-                return !producers.is_empty()
-                    && others.chain(producers.iter().copied()).all(|key| is_sound(&key));
-            }
             Way::Handover => {
                 predecessors.is_quorum(&names)
                     && self.has_no_loss(predecessors, votes, epoch.is_founding())
@@ -216,22 +201,6 @@ impl Candidate<'_> {
         let mut producers = roster.producers().iter().map(|&id| roster.member(id).key);
         let are_three = epoch.witnesses.len() == 2 && roster.len() == 3;
         producers.find(|key| are_three && !epoch.witnesses.contains(key))
-    }
-
-    /// The producers, if a witness with this post may take office on [everyone's](Way::Everyone) word. It may not if it
-    /// produces too, or if it could have handed over to other witnesses by itself.
-    pub fn producers_to_hear(
-        me: PublicKey,
-        post: &Post,
-        epoch: &Epoch,
-        roster: &Roster,
-    ) -> Vec<PublicKey> {
-        let producers = || roster.producers().iter().map(|&id| roster.member(id).key);
-        let may = post.phase == Phase::Empty
-            && epoch.witnesses.is_quorum(|key| *key == me)
-            && post.wish == epoch.witnesses.digest()
-            && producers().all(|key| key != me);
-        if may { producers().collect() } else { Vec::new() }
     }
 
     /// Whether a returning witness may be in an epoch that has ended, and weighs too much for the others to lead it on:
