@@ -222,15 +222,31 @@ fn a_founder_with_a_backup_from_before_the_others_joined_copies_from_them() {
     net.reload(&with_stakes(1));
     net.run(10_000);
     confirm_all(&mut net, 1..=100);
-    net.nodes[3].disk = backup;
-    net.start(3);
-    assert!(net.run_until(60_000, |net| is_healthy(net, 3)));
-    let lacked = (1..=100).filter(|&height| !net.nodes[3].disk.has_file(name(&net, 0, height)));
-    assert_eq!(lacked.count(), 0);
+    for cut_ms in [0, 3000] {
+        net.nodes[3].disk = backup.clone();
+        net.start(3);
+        cut_off(&mut net, [3]);
+        net.run(cut_ms);
+        cut_off(&mut net, []);
+        assert!(net.run_until(60_000, |net| is_healthy(net, 3)));
+        let lacked = (1..=100).filter(|&height| !net.nodes[3].disk.has_file(name(&net, 0, height)));
+        assert_eq!(lacked.count(), 0, "after a cut of {cut_ms} ms");
+    }
 }
 
 #[test]
 fn a_stray_that_a_large_witness_has_inherited_shuts_out_no_other_block() {
+    restart_beside_a_stray(&[2]);
+}
+
+/// Open: see `journal/bugs/ka2-inherited-stray-shuts-out-a-block.md`.
+#[test]
+#[should_panic = "the other block is refused"]
+fn nor_does_one_that_a_second_witness_has_inherited_from_it() {
+    restart_beside_a_stray(&[2, 1]);
+}
+
+fn restart_beside_a_stray(nodes: &[usize]) {
     let mut all = members(4, 2);
     all.iter_mut().zip([20, 20, 40, 20]).for_each(|(member, stake)| member.stake = stake);
     let mut net = running(4, roster(all, Schedule::Any).with_positions(Positions::Trusted));
@@ -244,32 +260,90 @@ fn a_stray_that_a_large_witness_has_inherited_shuts_out_no_other_block() {
     (1..4).for_each(|node| refuse(&mut net, node));
     assert!(put(&mut net, 0, 1).is_err());
     cut_off(&mut net, [3]);
-    net.start(2);
-    refuse(&mut net, 2);
-    net.run(10_000);
+    for &node in nodes {
+        net.start(node);
+        refuse(&mut net, node);
+        net.run(10_000);
+    }
     assert!(!net.nodes[2].disk.inherited.is_empty());
     assert!(put(&mut net, 1, 1).is_err_and(|error| error.starts_with("Unconfirmed")));
     cut_off(&mut net, []);
-    assert!(net.confirm(1, 1).is_safe());
+    assert!(net.confirm(1, 1).is_safe(), "the other block is refused");
     net.start(2);
     assert!(net.confirm(1, 1).is_safe(), "after another start");
 }
 
 #[test]
 fn an_emptied_one_of_two_witnesses_hears_the_producer_whose_block_it_has_confirmed_alone() {
-    let mut all = members(3, 1);
-    all[0].stake = 0;
-    let mut net = running(3, roster(all, Schedule::Any));
+    lose_one_of_two_witnesses(true, false);
+}
+
+#[test]
+fn so_does_a_restored_one() {
+    lose_one_of_two_witnesses(false, false);
+}
+
+/// Open: see `journal/bugs/ka3-one-of-two-witnesses-denies-a-block.md`.
+#[test]
+#[should_panic = "the block is denied"]
+fn so_it_does_after_a_fourth_member_has_joined() {
+    lose_one_of_two_witnesses(true, true);
+}
+
+fn lose_one_of_two_witnesses(is_empty: bool, has_grown: bool) {
+    let mut all = members(4, 1);
+    (all[0].stake, all[3].stake) = (0, 0);
+    let mut net = running(3, roster(all[..3].to_vec(), Schedule::Any));
+    let backup = net.nodes[1].disk.clone();
     net.stop(2);
     net.run(10_000);
     assert_eq!(put(&mut net, 0, 1), Ok(()));
     net.stop(0);
-    net.wipe(1);
+    if has_grown {
+        net.reload(&roster(all, Schedule::Any));
+    }
+    net.nodes[1].disk = if is_empty { Default::default() } else { backup };
     (1..3).for_each(|node| net.start(node));
     net.run(20_000);
-    assert_eq!([1, 2].map(|node| net.request(node, 1)), ["not_ready"; 2]);
+    assert_eq!([1, 2].map(|node| net.request(node, 1)), ["not_ready"; 2], "the block is denied");
     net.start(0);
     assert!(net.run_until(30_000, |net| {
         (0..3).all(|node| net.is_ready(node) && net.get(node, 1) == "200")
     }));
+}
+
+#[test]
+fn an_emptied_witness_copies_a_long_window_for_as_long_as_blocks_come() {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+    net.nodes[2..].iter_mut().for_each(|node| node.config.retain_blocks = 2000);
+    net.start_all();
+    confirm_all(&mut net, 1..=1200);
+    net.wipe(3);
+    net.nodes[3].delay_ms = 150;
+    net.start(3);
+    assert!(net.run_until(300_000, |net| is_healthy(net, 3)));
+    let lacked = (1..=1200).filter(|&height| !net.nodes[3].disk.has_file(name(&net, 0, height)));
+    assert_eq!(lacked.count(), 0);
+}
+
+#[test]
+fn a_witness_that_has_put_off_the_winner_neither_refutes_it_nor_vouches_for_the_loser() {
+    let all = roster(members(4, 2), Schedule::Any).with_positions(Positions::Trusted);
+    let mut net = running(4, all);
+    let backups = [2, 3].map(|node| (node, net.nodes[node].disk.clone()));
+    cut_off(&mut net, [1]);
+    confirm_all(&mut net, [1]);
+    assert!(put(&mut net, 1, 1).is_err());
+    for (node, backup) in backups {
+        cut_off(&mut net, [1, node]);
+        net.nodes[node].disk = backup;
+        net.start(node);
+        net.run(10_000);
+        cut_off(&mut net, []);
+        net.run(20_000);
+        net.stop(0);
+    }
+    net.start(2);
+    net.run(30_000);
+    assert!(!net.confirm(1, 1).is_safe());
 }

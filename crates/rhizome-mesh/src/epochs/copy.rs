@@ -42,9 +42,10 @@ pub(super) struct Copy {
     legacy: Option<Legacy>,
     began: Time,
     floors_at: Time,
-    /// The members that were last asked, and those whose sheets have ever been complete.
+    /// The members that were last asked.
     asked: Vec<PeerId>,
-    heard: BTreeSet<PeerId>,
+    /// The most that [`Owed::irrefutable_stored`] has been, and since when.
+    progress: (usize, Time),
     /// When each sheet was first seen complete.
     completed_at: BTreeMap<PeerId, Time>,
     /// What the complete sheets add up to, for each way by which they are enough.
@@ -64,7 +65,7 @@ pub(super) struct Copy {
 /// What keeps a witness that has returned from being sound, if its disk was an old one.
 pub(super) struct Rest {
     /// See [`Estate::put_off`].
-    pub put_off: BTreeSet<Height>,
+    pub put_off: BTreeMap<Height, BlockHash>,
     /// The open heights of inherited blocks, which a witness that has yet to answer may [refute](Estate::refuted).
     pub refutable: BTreeSet<Height>,
     /// Most of the other witnesses have yet to answer.
@@ -81,7 +82,7 @@ impl Copy {
             began: now,
             floors_at: now,
             asked: Vec::new(),
-            heard: BTreeSet::new(),
+            progress: (0, now),
             completed_at,
             estates,
             owed,
@@ -139,6 +140,11 @@ impl Copy {
         self.estates.first().into_iter().flat_map(move |(_, estate)| estate.at(height))
     }
 
+    fn awaits_sheets(&self) -> bool {
+        let complete = BTreeSet::from_iter(self.survey.sheets().map(|(member, _)| member));
+        self.asked.iter().any(|member| !complete.contains(member))
+    }
+
     /// See [`Estate::refuted`].
     pub fn take_refuted(&mut self) -> Vec<BlockName> {
         self.estates
@@ -162,13 +168,17 @@ impl Copy {
         let inherited = table.inherited.iter().map(|block| block.header.name());
         // A long sheet is the last to be renewed.
         if self.rest.is_some()
-            && self.survey.sheets().count() < self.asked.len()
+            && self.awaits_sheets()
             && self.estates.iter().any(|(_, estate)| estate.is_short)
         {
             return true;
         }
         let rest = self.estates.first().map(|(way, estate)| Rest {
-            put_off: estate.put_off.range(table.floor().plus(1)..).copied().collect(),
+            put_off: estate
+                .put_off
+                .range(table.floor().plus(1)..)
+                .map(|(&at, &hash)| (at, hash))
+                .collect(),
             refutable: inherited.filter(is_refutable).map(|name| name.height).collect(),
             is_bare: *way == Way::BareReturn,
         });
@@ -217,7 +227,7 @@ impl Copy {
             let asked = |height| {
                 self.rest.as_ref().is_none_or(|rest| {
                     rest.is_bare
-                        || rest.put_off.contains(&height)
+                        || rest.put_off.contains_key(&height)
                         || rest.refutable.contains(&height)
                 })
             };
@@ -226,16 +236,21 @@ impl Copy {
         }
         self.estates.first()?;
         let waited = now - *self.enough_at.get_or_insert(now);
-        self.heard.extend(self.survey.sheets().map(|(member, _)| member));
-        let awaits_sheets = self.asked.iter().any(|member| !self.heard.contains(member));
+        let awaits_sheets = self.awaits_sheets();
         let owed = |(way, estate): &(Way, Estate)| {
             (*way, estate.owed(table, has_heard_all || waited >= LISTEN_FOR, awaits_sheets))
         };
         let owed = Vec::from_iter(self.estates.iter().map(owed));
+        if let Some(stored) = owed.iter().map(|(_, owed)| owed.irrefutable_stored).max()
+            && stored > self.progress.0
+        {
+            self.progress = (stored, now);
+        }
+        let stood_still = waited.min(now - self.progress.1);
         let is_done = |owed: &Owed| {
             owed.count == 0
                 || owed.count == owed.beyond && is_returning
-                || owed.count == owed.beyond + owed.irrefutable && waited >= DOUBT_FOR
+                || owed.count == owed.beyond + owed.irrefutable && stood_still >= DOUBT_FOR
         };
         let done =
             Vec::from_iter(owed.iter().filter(|(_, owed)| is_done(owed)).map(|&(way, _)| way));

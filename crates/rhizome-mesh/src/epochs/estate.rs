@@ -49,6 +49,9 @@ impl Verdict {
                     .get(key)
                     .is_none_or(|sheet| sheet.floor_if_short_of(table.retain()) < height)
         };
+        let is_unsure = |key: &PublicKey| {
+            sources.sheets.get(key).is_some_and(|sheet| sheet.closed.contains(height))
+        };
         let backing = if sources.judges().is_third(holds) {
             Backing::Attested
         } else if sources.is_enough(&|key| !holds(key)) {
@@ -58,7 +61,7 @@ impl Verdict {
         };
         Verdict {
             may_be_confirmed: !sources.is_enough(&lacks),
-            is_stray: sources.is_stray(&lacks),
+            is_stray: sources.is_stray(&|key| lacks(key) && !is_unsure(key)),
             may_put_off: sources.may_put_off(holds),
             weight: sources.judges().weight(holds),
             backing,
@@ -71,8 +74,8 @@ pub(super) struct Estate {
     claims: BTreeMap<Height, Vec<Claim>>,
     /// A block is left out, which a further source may yet show to be confirmed.
     has_strays: bool,
-    /// The heights at which such a block is only put off, and is not stored.
-    pub put_off: BTreeSet<Height>,
+    /// Such blocks that are only put off, and are not stored.
+    pub put_off: BTreeMap<Height, BlockHash>,
     /// The blocks that a returning witness has inherited at open heights, and that have turned out to be strays.
     pub refuted: Vec<BlockName>,
     /// Sources have pruned heights for which the window has room. One with a longer window may have blocks there.
@@ -88,6 +91,8 @@ pub(crate) struct Owed {
     pub beyond: usize,
     /// How many others rest on such a word, which no further source can refute.
     pub irrefutable: usize,
+    /// How many blocks of that kind are stored. A liar cannot make that number grow.
+    pub irrefutable_stored: usize,
     /// The next block to store at each of them, lowest first, if it may be fetched yet.
     pub names: Vec<BlockName>,
     /// The lowest height of the window.
@@ -112,7 +117,9 @@ impl Estate {
         let refuted = Vec::from_iter(inherited.filter(is_refutable).filter(|name| {
             let holds = |key: &PublicKey| holders.get(name).is_some_and(|who| who.contains(&key));
             let keeps = |key: &PublicKey| {
-                sources.sheets.get(key).is_some_and(|sheet| sheet.floor < name.height)
+                sources.sheets.get(key).is_some_and(|sheet| {
+                    sheet.floor < name.height && !sheet.closed.contains(name.height)
+                })
             };
             sources.is_stray(&|key| keeps(key) && !holds(key))
         }));
@@ -126,7 +133,7 @@ impl Estate {
         }
         // Most blocks have the same holders, and each test weighs whole sets.
         let (mut verdicts, mut claims) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        let (mut has_strays, mut put_off) = (false, BTreeSet::new());
+        let (mut has_strays, mut put_off) = (false, BTreeMap::new());
         for (&name @ BlockName { height, hash }, holders) in &holders {
             let holds = |key: &PublicKey| holders.binary_search(&key).is_ok();
             let blind = sources
@@ -141,7 +148,7 @@ impl Estate {
                 claims.entry(height).or_default().push(Claim { hash, weight, backing });
             } else if may_be_confirmed && height > table.floor() {
                 has_strays = true;
-                put_off.extend((!is_stray && !table.is_stored(name)).then_some(height));
+                put_off.extend((!is_stray && !table.is_stored(name)).then_some((height, hash)));
             }
         }
         claims.values_mut().for_each(|claims| claims.sort_by_key(|claim| Reverse(claim.weight)));
@@ -181,6 +188,8 @@ impl Estate {
                     usize::from(!is_beyond && claim.backing == Backing::Irrefutable);
                 let may_fetch = is_attested || has_listened && !is_beyond;
                 owed.names.extend(may_fetch.then(|| name(claim)));
+            } else if claims.iter().any(|claim| claim.backing == Backing::Irrefutable) {
+                owed.irrefutable_stored += 1;
             }
         }
         owed.names.reverse();

@@ -56,6 +56,7 @@ use self::sources::{Candidate, Legacy, has_begun};
 use self::wishes::Wishes;
 use crate::limits::Limits;
 use crate::polls::{Holdings, Office};
+use crate::table::Table;
 
 /// New witnesses serve this long at least, or a chain whose stakes change all the time would confirm nothing.
 const SERVE_FOR: Duration = Duration::from_secs(3);
@@ -100,7 +101,7 @@ pub(crate) struct Epochs {
     line: Option<Genesis>,
     /// The record says that this node is in office, and the node has not copied since its start.
     is_returning: bool,
-    /// Since its start this node has neither been in office nor seen an epoch begin, so its record may be an old one.
+    /// Since its start this node has neither taken office on others' word nor seen an epoch begin, so its record may be an old one.
     may_be_restored: bool,
     /// Some public members beyond the wish, who may know of an epoch although the wished witnesses do not.
     onlookers: Vec<PublicKey>,
@@ -228,6 +229,16 @@ impl Epochs {
     /// Whether a witness that has yet to answer may show that the inherited blocks at a height are strays.
     pub fn may_refute(&self, height: Height) -> bool {
         self.is_returning || self.rest().is_some_and(|rest| rest.refutable.contains(&height))
+    }
+
+    /// The heights at which this witness has put off a rival of the block that it has delivered. With an old disk it may
+    /// have vouched for that one.
+    pub fn doubted(&self, table: &Table) -> impl Iterator<Item = Height> {
+        let put_off = self.rest().into_iter().flat_map(|rest| &rest.put_off);
+        put_off.filter_map(|(&height, &hash)| {
+            let entry = table.listed(height)?;
+            (entry.is_delivered && entry.header.hash() != hash).then_some(height)
+        })
     }
 
     fn rest(&self) -> Option<&Rest> {
@@ -424,7 +435,9 @@ impl Epochs {
         if !self.is_active {
             return Vec::new();
         }
-        self.may_be_restored &= !self.post().is_in_office();
+        // A large witness can return to an epoch that has ended.
+        self.may_be_restored &= !self.post().is_in_office()
+            || self.office().witnesses.is_over_a_third(|key| *key == self.me);
         self.review_establishment(now);
         self.review_abandonment(now);
         self.review_wish(now);
@@ -655,7 +668,9 @@ impl Epochs {
         let third = Candidate::third_member(epoch, roster).filter(|key| {
             let is_in_reach = roster.standing_of(key) == Standing::Public
                 || pins.iter().any(|pin| pin.key == *key);
-            post.phase == Phase::Empty && is_in_reach && self.is_under_way(epoch)
+            matches!(post.phase, Phase::Empty | Phase::Returning)
+                && is_in_reach
+                && self.is_under_way(epoch)
         });
         let may_begin = self.line.is_none_or(|line| line.open);
         let candidate = Candidate {

@@ -114,6 +114,9 @@ impl Sources<'_> {
         let names = self.those(votes, |post| epoch.is_named_by(post));
         let has_most_others =
             || witnesses.is_most_besides(|key| *key == me || cut_off.contains(key), &names);
+        if !self.candidate.third.iter().all(&names) {
+            return false;
+        }
         let has_inherited = match self.way {
             Way::Return => return witnesses.is_most(&names) && has_most_others(),
             Way::BareReturn => return witnesses.is_quorum(&names),
@@ -133,9 +136,7 @@ impl Sources<'_> {
         has_inherited
             && (!self.candidate.may_have_served || has_most_others())
             && (own.phase != Phase::Empty
-                || self.has_no_loss(witnesses, votes, true)
-                    && has_most_others()
-                    && self.candidate.third.iter().all(&names))
+                || self.has_no_loss(witnesses, votes, true) && has_most_others())
     }
 
     /// Whether a returning witness may leave out a block that these members lack: it had no quorum even with the
@@ -195,8 +196,8 @@ impl Sources<'_> {
 }
 
 impl Candidate<'_> {
-    /// The producer that two witnesses serve in a roster of three. Either confirms its blocks, so one that has lost
-    /// its disk must hear the producer too.
+    /// The producer that two witnesses serve in a roster of three. Either confirms its blocks, so one whose disk may
+    /// be old or empty must hear the producer too.
     pub fn third_member(epoch: &Epoch, roster: &Roster) -> Option<PublicKey> {
         let mut producers = roster.producers().iter().map(|&id| roster.member(id).key);
         let are_three = epoch.witnesses.len() == 2 && roster.len() == 3;

@@ -113,8 +113,7 @@ impl<B: Backend> Mesh<B> {
             Frame::Canvass(canvass) => self.handle_canvass(now, from, &canvass),
             Frame::Tallies(tallies) => self.handle_tallies(now, peer, tallies),
             Frame::NamesRequest(request) => {
-                let epoch = (self.epochs.post(), self.epochs.limits());
-                if let Some(names) = answers::names(&request, epoch, &self.table) {
+                if let Some(names) = answers::names(&request, &self.epochs, &self.table) {
                     self.multicast.answer(now, from, &Frame::Names(names));
                 }
             }

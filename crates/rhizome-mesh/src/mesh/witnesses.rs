@@ -106,6 +106,7 @@ impl<B: Backend> Mesh<B> {
                         && self.gate.admits(header, &self.table)
             }),
             None if self.table.is_contested(height) => None,
+            None if self.epochs.doubted(&self.table).any(|doubted| doubted == height) => None,
             None => self.header(height).filter(|header| self.holds(header.name())),
         };
         header.map(SignedHeader::name).filter(|&name| !self.rules_out(name))
