@@ -6,7 +6,7 @@
 
 **Cause.** A height with no header counted as used up. Older headers come after the node has synced.
 
-**Fix.** While a third of the other witnesses hold a block there, the answer is 503.
+**Fix.** While a third of its neighbours list a block there, or have yet to say, the answer is 503. The polls' answers would not do, since they leave out the older runs of a sparse chain (KD7).
 
 **Test.** `they_get_no_409_while_an_emptied_producer_has_yet_to_hear_their_header` in `crates/rhizome-lab/tests/control_plane/repeated_puts.rs`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** It was a quorum of the predecessors by itself. Only an empty disk was taken to have forgotten an office.
 
-**Fix.** A witness whose process finds the epoch under way also copies from most of that epoch's other witnesses.
+**Fix.** A witness whose process finds the epoch under way also copies from most of that epoch's other witnesses. For one with over a third, an office since the start does not end that, since it can return to an ended epoch during a cut (KD2).
 
 **Test.** `a_founder_with_a_backup_from_before_the_others_joined_copies_from_them` in `crates/rhizome-lab/tests/control_plane/returns.rs`.
 

@@ -1016,12 +1016,12 @@ fn the_only_public_member_is_ready_again_after_most_of_its_pins_have_restarted()
 #[test]
 fn a_member_without_an_epoch_counts_the_older_blocks_that_it_has_yet_to_copy() {
     let mut net = with_one_public(1000);
-    crate::custody::confirm_all(&mut net, 1..=400);
+    crate::custody::confirm_all(&mut net, (1..800).step_by(2));
     for node in [1, 2] {
         net.wipe(node);
         net.start(node);
         let lacked = |net: &Net| net.nodes[node].mesh.as_ref().unwrap().older_blocks_lacked();
         assert!(net.run_until(60_000, |net| net.is_ready(node) && lacked(net) == 0));
-        assert_eq!(net.undelivered(node, 1..=400), 0, "at node {node}");
+        assert_eq!(net.undelivered(node, (1..800).step_by(2)), 0, "at node {node}");
     }
 }

@@ -1,5 +1,7 @@
 //! Catching up, and being up to date.
 
+use std::collections::BTreeSet;
+
 use rand::seq::IteratorRandom;
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::backend::Backend;
@@ -62,13 +64,30 @@ impl<B: Backend> Mesh<B> {
         self.polls.is_settled()
     }
 
-    /// An error while other members hold a block at this height whose header has yet to come.
+    /// An error while neighbours may hold a block at this height whose header has yet to come.
     pub fn has_heard_of(&self, height: Height) -> Result<(), NotReady> {
         let is_coming = self.table.lacks(height)
             && height > self.table.floor()
             && self.gate.may_admit(height).is_none()
-            && self.polls.held_by_a_third_of_the_others().contains(height);
+            && self.inventories.may_be_widely_held(height);
         if is_coming { Err(NotReady::CatchingUp { missing: 1 }) } else { Ok(()) }
+    }
+
+    /// At a node with no epoch: about how many blocks of its window it has yet to fetch. The newest are left out, since
+    /// "ready" speaks of those. A witness counts what it lacks in its [status](Self::epoch_status).
+    pub fn older_blocks_lacked(&self) -> usize {
+        if self.epoch().is_some() {
+            return 0;
+        }
+        // The height below a listed one stands for any page that is missing there.
+        let listed = self.inventories.all_listed().flat_map(|height| [height, height.below()]);
+        let heights = BTreeSet::from_iter(listed).into_iter().rev();
+        let held = heights.filter(|&height| self.inventories.may_be_widely_held(height));
+        let is_lacked = |&height: &Height| match self.table.listed(height) {
+            Some(entry) => entry.is_lacking() && entry.is_awaited(),
+            None => self.has_heard_of(height).is_err(),
+        };
+        held.take(self.table.retain()).skip(READY_WINDOW).filter(is_lacked).count()
     }
 
     /// Asks other members anew which blocks they hold, for [`is_absent`](Self::is_absent) since `now`.

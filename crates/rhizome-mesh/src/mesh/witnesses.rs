@@ -46,12 +46,6 @@ impl<B: Backend> Mesh<B> {
         self.epoch_status().is_none() && self.polls.awaits_handover_to(self.epochs.filed_wish())
     }
 
-    /// At such a node: how many older blocks of its window it has yet to fetch. A witness counts those in its status.
-    pub fn older_blocks_lacked(&self) -> usize {
-        let own = Holdings { table: &self.table, gate: &self.gate };
-        if self.epoch().is_some() { 0 } else { self.polls.older_blocks_lacked(&own) }
-    }
-
     /// Asks the witnesses for their epochs, since others may be in office.
     pub fn call_roll(&mut self, now: Time) {
         self.epochs.call_roll(now);

@@ -12,7 +12,6 @@
 //! - Votes of two epochs are never counted together.
 
 mod answer;
-mod health;
 mod heights;
 mod holdings;
 mod lot;

@@ -4,9 +4,9 @@
 //! *defends* them: it lists them as held until the others' answers show that nobody needs them. Nodes that all start
 //! with the same wrong roster therefore never take each other's word for consent.
 
-use rhizome_overlay::WitnessSet;
 use rhizome_wire::names::Height;
 use rhizome_wire::spans::{self, Spans};
+use rhizome_wire::wire::Digest;
 
 use super::Polls;
 use super::answer::Answer;
@@ -52,15 +52,14 @@ impl Polls {
         answer.held = held.highest_first().collect();
     }
 
-    pub fn held_by_a_third_of_the_others(&self) -> Spans {
-        self.listed_by_a_third_of(&self.witnesses.panel.others(), held)
+    /// Whether members that follow epochs have answered, and none has seen these witnesses in office.
+    pub fn awaits_handover_to(&self, wish: Digest) -> bool {
+        let wishes = self.witnesses.answers().filter_map(|(_, answer)| answer.wish);
+        wishes.map(|theirs| theirs == (wish, true)).max() == Some(false)
     }
 
     fn listed_by_a_third(&self, list: impl Fn(&Answer) -> Spans) -> Spans {
-        self.listed_by_a_third_of(&self.witnesses.panel.set, list)
-    }
-
-    fn listed_by_a_third_of(&self, set: &WitnessSet, list: impl Fn(&Answer) -> Spans) -> Spans {
+        let set = &self.witnesses.panel.set;
         let lists =
             Vec::from_iter(self.witnesses.answers().map(|(key, answer)| (key, list(answer))));
         spans::exactly_listed_by(&lists, |lists| set.is_third(lists)).into_iter().collect()
