@@ -48,6 +48,10 @@ Only the last was built. The command has a transport of its own that never dials
 - A tunnel is a relay, and nothing tells it from a thief. The user vouches for one by a URL. It must still pass on a fresh proof. Naming both the address and the token's file counted too at first, and [leaked a shared token](bugs/tk4-sibling-vouches-for-a-relay.md).
 - The 401 keeps its old proof, for the lab's recorder and for clients that follow 0.4.0's manual.
 
+## Proof of the key
+
+A client with no token had nothing to ask a proof of. The node now [proves its key](bugs/tk3b-client-without-a-token-believes-a-stranger.md) in the same answer.
+
 ## Still open
 
 `curl` and the lab's recorder ask for no fresh proof, so a program that takes the port of a stopped node gets the token from them.

@@ -11,4 +11,4 @@ What is in memory already takes its room at once, or is refused. A beginning com
 
 **Test.** `crates/rhizome/tests/processes/siege.rs`. Its nodes are new, so their traces and logs are short.
 
-**Cost.** A long answer or a block from the mesh can get 503 `busy` without a wait. The kernel's socket buffers, and the largest valid roster's own copies, are not counted.
+**Cost.** A long answer or a block from the mesh can get 503 `busy` without a wait. The kernel's socket buffers are not counted, nor is a valid roster once it is parsed. Three `PUT`s of 65,503 members took an idle node from 66 to 238 MiB (real, one run).

@@ -93,3 +93,18 @@ fn one_lying_follower_of_five_has_no_block_denied_while_all_are_cut_off_together
     let pins = [8, 9, 10, 11, 12];
     assert_is_not_misled(behind(&pins), &pins);
 }
+
+#[test]
+fn a_follower_that_has_a_block_before_a_pins_feedback_does_not_take_that_pin_for_deaf() {
+    let mut net = Net::new(5, roster(members(4, 1), rhizome_mesh::Schedule::Any));
+    [1, 2].into_iter().for_each(|pin| link(&mut net, pin, 4));
+    net.start_all();
+    net.run(5000);
+    net.nodes[2].filter = Some(Box::new(|frame| !matches!(frame, Frame::Feedback(_))));
+    assert_eq!(net.publish(0, 1, crate::net::bytes(1, 100, 0)), Ok(()));
+    assert!(net.run_until(1000, |net| net.undelivered(4, [1]) == 0));
+    net.run(150);
+    net.nodes[2].filter = None;
+    net.run(2000);
+    assert_eq!(Vec::from_iter(net.mesh(4).peers().iter().map(|pin| pin.trust)), [1.0; 2]);
+}

@@ -654,7 +654,9 @@ impl<B: Backend> Transfer<B> {
             spread.record(&View::new(now, &self.assembly, &self.availability, around), slot);
         }
         // A node sends feedback of its own accord until it has enough, and then only in answer.
-        if !self.availability.has_enough(slot) && self.assembly.lacking() == 0 {
+        // Other neighbours draw an answer with the header, but a follower's headers go unread.
+        let is_follower = self.assembly.is_live(now) && !around.neighbours.is_source(slot);
+        if (is_follower || !self.availability.has_enough(slot)) && self.assembly.lacking() == 0 {
             self.download.feedback().answer(now, slot, ms(around.tuning.feedback_ms));
         }
         Some(awaits_verification)
