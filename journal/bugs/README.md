@@ -23,6 +23,10 @@ These are the open and partly fixed bugs, worst first.
 | A producer that has no record of a 201 [answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) after a refounding, or a handover that shut the height. | Fetch the block by hash before you believe a 409. |
 | Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
 | [A client that is given only an address believes whoever listens there](tk3b-client-without-a-token-believes-a-stranger.md), even its 201. | Give clients `--config` or the token's file. |
+| [A producer that is restored from an image of a running node](image-of-a-running-producer-signs-again.md) can sign an unconfirmed height again. | Give it `PUT /v1/highest-signed` after every restore, or use a remote signer. |
+| [A height that you give too low](b24-false-word-frees-a-height.md), to a producer, a signer or a refounding, can get a second block. | Give a higher one if you are unsure. |
+| [A node with an empty or old disk delivers blocks again](b77-lost-disk-delivers-again.md). | After `cursor_unknown`, drop the heights that you have. |
+| [A broken stream's height takes only a block that begins alike](b52-broken-stream-binds-its-height.md). | Keep what you have sent, or leave the height out. |
 | Heights that a sole producer [skips across its restart or a cut](b17-skip-across-a-restart-is-a-gap.md) are a `gap`. | Ask your consensus whether they had blocks. |
 
 ### Stalls

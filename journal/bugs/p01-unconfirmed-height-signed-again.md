@@ -10,4 +10,4 @@
 
 **Test.** `a_wiped_producer_signs_no_height_again_that_was_never_confirmed` in `crates/rhizome-lab/tests/control_plane/witnesses.rs`, the drawn histories of `starts.rs` beside it, and on real processes `crates/rhizome/tests/processes/starts.rs`.
 
-**Cost.** Such a producer needs `PUT /v1/highest-signed`. [The rest](../numbered-starts.md#costs), and [what remains](../numbered-starts.md#what-no-rule-can-do).
+**Cost.** Such a producer needs `PUT /v1/highest-signed`. [The rest](../numbered-starts.md#costs), and [what remains](image-of-a-running-producer-signs-again.md).

@@ -70,6 +70,8 @@ pub struct TransportConfig {
     /// Where a [`Memory`](crate::Memory) keeps its cut-offs, so that a restart does not lift them. It
     /// is written only when they change. By default it is named after the network and the key, in
     /// `rhizome/` under `$STATE_DIRECTORY`, `$XDG_STATE_HOME` or `~/.local/state`.
+    ///
+    /// A producer also syncs what it signs to a file of this name with `.signed` added. Delete that one to begin a chain anew.
     pub cut_off_file: PathBuf,
     // Saved traces explain a late block after a restart. This is off because it takes up to 32 MiB of a disk that the
     // program must choose. Set it in production. The gain was not measured, and the setting has no journal entry;

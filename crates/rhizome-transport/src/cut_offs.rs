@@ -1,15 +1,15 @@
 //! The file in which a [`Memory`](crate::Memory) keeps its cut-offs. Each line has a key, the count of
 //! bad pieces and the reason.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
-use std::{env, path};
+use std::{env, io};
 
 use rhizome_mesh::{CutOff, PublicKey, Roster};
 use tracing::error;
+
+use crate::text_file;
 
 const RETRY_EVERY: Duration = Duration::from_secs(5);
 
@@ -25,18 +25,11 @@ pub fn default_file(key: PublicKey, roster: &Roster) -> PathBuf {
 
 /// A file that is missing has no cut-offs.
 pub fn read(file: &Path) -> io::Result<Vec<CutOff>> {
-    let text = match fs::read_to_string(file) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
-        text => text?,
-    };
-    let parse = |line: &str| {
+    text_file::read(file, |line| {
         let mut fields = line.splitn(3, ' ');
         let (key, bad_pieces) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
         Some(CutOff { key, bad_pieces, reason: fields.next()?.to_owned() })
-    };
-    let damaged =
-        |line| io::Error::new(io::ErrorKind::InvalidData, format!("line {line} is damaged"));
-    text.lines().zip(1..).map(|(line, number)| parse(line).ok_or_else(|| damaged(number))).collect()
+    })
 }
 
 /// Writes the newest of the `lists`, until the sender is dropped. A write that fails is tried again.
@@ -59,15 +52,6 @@ pub fn keep(file: &Path, lists: Receiver<Vec<CutOff>>) {
 }
 
 fn write(file: &Path, cut_offs: &[CutOff]) -> io::Result<()> {
-    let file = path::absolute(file)?;
-    let new_dirs = file.ancestors().skip(1).take_while(|dir| !dir.exists()).count();
-    fs::create_dir_all(file.parent().unwrap_or(&file))?;
-    let draft = file.with_added_extension("draft");
-    let mut out = File::create(&draft)?;
-    for CutOff { key, bad_pieces, reason } in cut_offs {
-        writeln!(out, "{key} {bad_pieces} {reason}")?;
-    }
-    out.sync_all()?;
-    fs::rename(draft, &file)?;
-    file.ancestors().skip(1).take(new_dirs + 1).try_for_each(|dir| File::open(dir)?.sync_all())
+    let line = |CutOff { key, bad_pieces, reason }: &CutOff| format!("{key} {bad_pieces} {reason}");
+    text_file::write(file, cut_offs.iter().map(line))
 }

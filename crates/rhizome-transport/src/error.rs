@@ -43,6 +43,9 @@ pub enum StartError {
     /// The [`cut_off_file`](crate::TransportConfig::cut_off_file) is damaged or cannot be read.
     #[error("cannot read the `cut_off_file`, {file}: {1}", file = .0.display())]
     CutOffs(PathBuf, io::Error),
+    /// The record of signed blocks beside that file is damaged or cannot be read.
+    #[error("cannot read {file}, which says what this key has signed: {1}; remove it only if no height will be published again", file = .0.display())]
+    Signed(PathBuf, io::Error),
     /// The system has no threads or file descriptors to spare.
     #[error("cannot start the node's threads: {0}")]
     Threads(io::Error),
@@ -75,7 +78,7 @@ pub enum NotReady {
     Roster(String),
 }
 
-/// Why a block was not published. `Leap`, `NotReady`, `Outdated`, `Unconfirmed`, `Disk` and `InDoubt` come only from a
+/// Why a block was not published. `Leap`, `NotReady`, `Outdated`, `Unconfirmed` and `InDoubt` come only from a
 /// [`Host`](crate::Host) that keeps what it has signed, such as a node's.
 #[derive(Debug, thiserror::Error)]
 pub enum PublishError {

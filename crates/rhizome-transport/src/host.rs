@@ -66,6 +66,9 @@ pub trait Host: Send + 'static {
     /// The [`Signer`](crate::Signer) has not signed a block that was accepted. The host may drop what it has written.
     fn handle_unsigned(&mut self, _height: Height) {}
 
+    /// The program means to publish this block even if it has signed another for the height.
+    fn allow_rival(&mut self, _name: rhizome_mesh::BlockName) {}
+
     /// Does whatever is due. It is called in every turn of the packet thread.
     fn handle_timeout(&mut self, _now: Time, _mesh: &mut Mesh) {}
 

@@ -22,12 +22,14 @@ mod error;
 mod host;
 mod memory;
 mod metrics;
+mod proposals;
 mod reloaded;
 mod runtime;
 #[doc(hidden)]
 pub mod sans_io;
 mod signer;
 mod status;
+mod text_file;
 mod transport;
 mod votes;
 

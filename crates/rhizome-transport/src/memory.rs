@@ -1,6 +1,6 @@
 //! The usual host: the blocks of the window in memory, and the program's archive behind them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc;
 
 use bytes::Bytes;
@@ -8,9 +8,13 @@ use rhizome_mesh::{Block, BlockHash, BlockName, CutOff, Height, PublicKey, Time}
 use tokio::sync::broadcast::{self, error::RecvError};
 
 use crate::config::DEFAULT_RETAIN_BLOCKS;
+use crate::proposals::Proposals;
 use crate::{Holdings, Host, Mesh, Remote, StartError, TransportConfig, cut_offs};
 
-/// The [`Host`] of [`Transport::start`](crate::Transport::start). It remembers only its cut-offs across restarts.
+/// More than the blocks that a producer can have in hand.
+const MAX_ALLOWED_RIVALS: usize = 64;
+
+/// The [`Host`] of [`Transport::start`](crate::Transport::start). It remembers only its cut-offs and what it has signed across restarts.
 pub struct Memory {
     remote: Remote<Memory>,
     blocks: BTreeMap<BlockName, Block>,
@@ -21,6 +25,9 @@ pub struct Memory {
     cut_offs: Vec<CutOff>,
     /// To the thread that writes them. It skips to the newest list.
     saves: mpsc::Sender<Vec<CutOff>>,
+    /// To the thread that records signed blocks, each with whether it may be a rival. The mesh bounds those in hand.
+    signed: mpsc::Sender<(BlockName, bool)>,
+    allowed_rivals: VecDeque<BlockName>,
     /// To the thread that waits for the archive. The mesh bounds its loads.
     loads: mpsc::Sender<BlockName>,
     events: broadcast::Sender<Event>,
@@ -72,6 +79,14 @@ impl Memory {
         cut_offs: Vec<CutOff>,
     ) -> Result<(Self, Events), StartError> {
         let file = config.cut_off_file.clone();
+        let mut proposals = Proposals::beside(&file)?;
+        let ((signed, blocks), packets) = (mpsc::channel::<(BlockName, bool)>(), remote.clone());
+        remote.spawn("signed", move || {
+            for (name, may_rival) in blocks {
+                let result = proposals.note(name, may_rival);
+                packets.tell(move |driver| driver.handle_saved(name.height, result));
+            }
+        })?;
         let (saves, lists) = mpsc::channel();
         remote.spawn("cut-offs", move || cut_offs::keep(&file, lists))?;
         let (events, receiver) =
@@ -97,6 +112,8 @@ impl Memory {
             gaps: 0,
             cut_offs,
             saves,
+            signed,
+            allowed_rivals: VecDeque::new(),
             loads,
             events,
         };
@@ -160,6 +177,12 @@ impl Host for Memory {
         Holdings { delivered, heights, gaps, cut_offs, ..Holdings::default() }
     }
 
+    fn allow_rival(&mut self, name: BlockName) {
+        self.allowed_rivals.retain(|other| *other != name);
+        self.allowed_rivals.push_front(name);
+        self.allowed_rivals.truncate(MAX_ALLOWED_RIVALS);
+    }
+
     fn handle_event(&mut self, now: Time, mesh: &mut Mesh, event: rhizome_mesh::Event) {
         use rhizome_mesh::Event as FromMesh;
         match event {
@@ -167,6 +190,12 @@ impl Host for Memory {
                 Some(block) => mesh.handle_loaded(now, name, Some(block)),
                 None => _ = self.loads.send(name),
             },
+            FromMesh::Signed { header, .. } if header.fields().signer.is_none() => {
+                // If that thread has ended, the transport is stopping.
+                let _ =
+                    self.signed.send((header.name(), self.allowed_rivals.contains(&header.name())));
+            }
+            // A signer keeps its own record.
             FromMesh::Signed { header, .. } => {
                 self.remote.tell(move |driver| driver.handle_saved(header.height(), Ok(())));
             }

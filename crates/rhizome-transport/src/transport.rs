@@ -15,11 +15,11 @@ use crate::{
 };
 
 /// Moves blocks, and leaves to its host which of them matter and how long they are kept. It writes
-/// nothing to disk but [cut-offs](crate::TransportConfig::cut_off_file) and [traces](crate::TransportConfig::trace_dir), and serves no HTTP.
+/// nothing to disk but [cut-offs, the names of its own blocks](crate::TransportConfig::cut_off_file) and [traces](crate::TransportConfig::trace_dir), and serves no HTTP.
 ///
 /// The transport runs on threads of its own, and works under any executor. Clones share it, and it
-/// stops when the last one is dropped. With the usual host it remembers only its cut-offs across
-/// restarts: blocks are delivered again, and the consensus must know what it has proposed.
+/// stops when the last one is dropped. With the usual host it remembers only those across
+/// restarts, so blocks are delivered again.
 ///
 /// ```no_run
 /// use rhizome_transport::{BlockName, Identity, Roster, Transport, TransportConfig};
@@ -60,8 +60,8 @@ impl<H: Host> Transport<H> {
     }
 
     /// Signs a block and begins to send it, with a [note](crate::Header::note) for the other members'
-    /// judges, which may be empty. Heights should rise. If another block is known for this one, the
-    /// answer is [`PublishError::Conflict`].
+    /// judges, which may be empty. Heights should rise. If another block is known for this one, or was signed
+    /// before a restart, the answer is [`PublishError::Conflict`].
     pub async fn publish(
         &self,
         height: impl Into<Height>,
@@ -102,11 +102,12 @@ impl<H: Host> Transport<H> {
         let (height, note, bytes) = (height.into(), note.into(), bytes.into());
         let (roster, key) = (self.roster(), self.engine().identity.key());
         let signer = roster.find(&key).and_then(|id| roster.member(id).signer_at(height.0));
+        let name = BlockName { height, hash: BlockHash::of(&bytes) };
+        self.remote().tell(move |driver| driver.host.allow_rival(name));
         match self.publish(height, note.clone(), bytes.clone()).await {
             Err(PublishError::Conflict { .. }) if signer.is_none() => {}
             ended => return ended,
         }
-        let name = BlockName { height, hash: BlockHash::of(&bytes) };
         let signing = self.ask(move |driver| {
             let signed = driver.mesh.publish_rival(height, note, bytes);
             signed.map_err(|why| PublishError::of(why, height, driver.mesh.roster()))

@@ -1,6 +1,8 @@
 //! What a transport's events tell its program of gaps and of producers that sign twice.
 #![cfg(test)]
 
+mod settings;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -29,7 +31,7 @@ fn roster(producers: u8) -> Roster {
 }
 
 fn start(roster: &Roster, index: u8) -> (Transport, Events) {
-    let config = TransportConfig::new(identity(index), roster.clone());
+    let config = settings::defaults(identity(index), roster.clone());
     Transport::start(TransportConfig { retain_blocks: 8, ..config }).unwrap()
 }
 

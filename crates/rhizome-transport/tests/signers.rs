@@ -1,6 +1,8 @@
 //! Anybody can sign a header that names another as its producer, and itself as the signer.
 #![cfg(test)]
 
+mod settings;
+
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
@@ -33,7 +35,7 @@ async fn a_producer_takes_a_header_for_its_own_only_if_its_key_for_that_height_h
     let entry =
         Member { signers: signers.into(), ..Member::producer(&own, address, 1500).unwrap() };
     let roster = Roster::new("signers", 1500, 1000, Schedule::Any, vec![entry]).unwrap();
-    let (config, signer) = (TransportConfig::new(own, roster), Arc::new(Refusing::default()));
+    let (config, signer) = (settings::defaults(own, roster), Arc::new(Refusing::default()));
     let mut mesh = Mesh::new(Time::ZERO, config.for_mesh(), Recovered::default(), [0; 32]).unwrap();
 
     let config = TransportConfig { signer: Some(signer.clone()), ..config };

@@ -391,3 +391,43 @@ fn members_that_have_the_same_claims_send_no_pages() {
     );
     assert!(!net.nodes[1].disk.claims.is_empty());
 }
+
+/// Block 1 reaches only node 1, which then goes down. The producer gets an earlier disk, and the word that it has
+/// signed nothing if it asks.
+fn assert_height_1_is_not_signed_again(earlier: impl Fn(&Disk) -> Disk) {
+    let mut net = crate::epochs::running(6, roster(members(6, 1), Schedule::Any));
+    let disk = earlier(&net.nodes[0].disk);
+    cut_off(&mut net, 0..2);
+    assert!(put(&mut net, 0, 1).is_err());
+    net.stop(1);
+    cut_off(&mut net, []);
+    net.nodes[0].disk = disk;
+    net.start(0);
+    net.run(15_000);
+    assert!(net.publish(0, 1, bytes(1, 1000, 1)).is_err(), "it signs height 1 again");
+}
+
+/// Open: see `journal/bugs/image-of-a-running-producer-signs-again.md`.
+#[test]
+#[should_panic = "it signs height 1 again"]
+fn an_image_of_a_running_producer_signs_no_unconfirmed_height_again() {
+    assert_height_1_is_not_signed_again(Disk::clone);
+}
+
+/// Open: see `journal/bugs/b24-false-word-frees-a-height.md`.
+#[test]
+#[should_panic = "it signs height 1 again"]
+fn a_word_that_is_too_low_frees_no_unconfirmed_height() {
+    assert_height_1_is_not_signed_again(|_| Disk::default());
+}
+
+#[test]
+fn a_word_that_is_too_low_is_void_once_a_witness_shows_a_higher_block() {
+    let mut net = FOUR.running(1);
+    let image = net.nodes[0].disk.clone();
+    assert_eq!(put(&mut net, 0, 5), Ok(()));
+    net.nodes[0].disk = image;
+    net.start(0);
+    net.vouch(0, 2);
+    assert!(net.run_until(20_000, |net| net.is_outdated(0)));
+}

@@ -1,0 +1,12 @@
+# B52. A client that has lost a broken stream's bytes cannot fill that height
+
+**Status:** open, and no fix is possible within the promises. **Found by:** the project.
+
+**How it shows.** A stream breaks off, and its client no longer has what it sent. Every other block at that height gets 409 `conflict`.
+
+**Cause.** The producer has signed the beginning, and readers may have acted on it.
+
+**Why no fix is possible.** A block that begins otherwise is a second signature for the height, and anybody who kept the first has evidence against the producer. No node can know that nobody did.
+So the block must begin with those bytes, and only the client can say how they go on. It has to leave the height out, as after any 409.
+
+**Test.** `after_a_hang_up_the_height_takes_only_a_block_that_begins_alike` in `crates/rhizome/tests/processes/streaming.rs`. There is no expected failure, since it would contradict that test.

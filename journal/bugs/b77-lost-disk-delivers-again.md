@@ -1,0 +1,12 @@
+# B77. A node with an empty or old disk delivers blocks again
+
+**Status:** open, and no fix is possible within the promises. **Found by:** the project.
+
+**How it shows.** A node delivers a block, loses its disk, catches up, and delivers the block a second time.
+
+**Cause.** Only its log knew of the first delivery.
+
+**Why no fix is possible.** Take two runs, in which the disk is lost just before and just after the client reads a delivery. The node and all its peers are alike in both, even if peers were told of each delivery.
+`catch-up` demands the block in the first run, so it comes in the second too. Only the client can tell them apart. It learns of the loss, since its cursor gets 410 `cursor_unknown`, and drops the heights that it has.
+
+**Test.** The tests of empty and old disks in `crates/rhizome/tests/processes/faults.rs` check that 410. There is no expected failure, since it would contradict `catch-up`.
