@@ -15,6 +15,7 @@ These are the open and partly fixed bugs, worst first.
 | Nodes prune their window for far blocks if [their host goes on from a wrong position](b2-far-position-removes-the-guard.md), or if they have none and [over a third of the producers lie](b4-keepers-lead-nodes-astray.md). | Restart nodes that were given a wrong position. Give the true one to every node that matters. |
 | Heights at which a removed producer [has had blocks delivered early](b67-early-blocks-use-up-heights.md) stay used up. | Skip them, and keep the horizon short. |
 | On a fast chain, a node that is short of CPU reports gaps [after a pause](cp3-links-time-out-in-own-socket.md), or [as a follower with an empty disk](cp4-starved-follower-gives-up-blocks.md). | Give it more CPU, and raise `retain_blocks`. |
+| [A confirmed block may be forgotten](b11-upgrade-without-directories.md) if most nodes upgrade or roll back with empty directories. | Keep the directories, and put the `genesis` line in the roster. |
 
 ### Wrong answers
 
@@ -28,6 +29,8 @@ These are the open and partly fixed bugs, worst first.
 | [A node with an empty or old disk delivers blocks again](b77-lost-disk-delivers-again.md). | After `cursor_unknown`, drop the heights that you have. |
 | [A broken stream's height takes only a block that begins alike](b52-broken-stream-binds-its-height.md). | Keep what you have sent, or leave the height out. |
 | Heights that a sole producer [skips across its restart or a cut](b17-skip-across-a-restart-is-a-gap.md) are a `gap`. | Ask your consensus whether they had blocks. |
+| If [both copies of the log lose a record](b9-both-copies-lose-records.md), cursors are void and a height may be delivered again. | Read again without a cursor. |
+| [A roster that was put is dropped](b12-given-roster-is-dropped.md) after a lost disk, or an edit of the roster file. | Put it again, and keep the file up to date. |
 
 ### Stalls
 
@@ -71,6 +74,8 @@ These are the open and partly fixed bugs, worst first.
 | `on-time`, `isolated`: if all expected producers relay nothing, [an unexpected one's blocks can be late](borrowed-trees-beside-sinkholes-are-late.md). | Tell the nodes of the coming producers. |
 | [Copies of session keys](admitted-session-keys-not-wiped.md) may stay in freed memory. | Turn core dumps and swap off. |
 | A hostile producer's block that most neighbours hold [can make a node unready for a tenth of a second](e02-hostile-blocks-keep-a-node-unready.md). | Let a health check fail twice before it acts. |
+| A producer that ends a stream with a longer block of other bytes, or signs two sets of manifests, [leaves no evidence](b68-faults-that-leave-no-evidence.md). | Watch for `withdrawn`, and `rhizome_producer_faults_total`. |
+| After a double signature, [a `GET` without a hash goes on giving the loser](b76-plain-get-gives-the-loser.md). | Ask with `?hash=`. |
 
 ### Time and traffic
 

@@ -160,3 +160,16 @@ fn a_block_that_ends_too_soon_is_evidence_after_the_stream_has_broken_off() {
     net.run(10);
     assert_eq!(net.hosts[FAR].evidence.len(), 1);
 }
+
+/// Open: see `journal/bugs/b68-faults-that-leave-no-evidence.md`.
+#[test]
+#[should_panic = "the producer goes free"]
+fn a_longer_block_that_begins_otherwise_than_its_segment_is_evidence() {
+    let (mut net, (_, segment)) = (Net::new(0.0), begun());
+    net.deaf = Some(OTHER);
+    net.inject(FAR, &sign(segment));
+    net.run(10);
+    net.publish(OTHER, ONE, &block(2, LEN));
+    net.expect_everywhere(ONE, &block(2, LEN), 5000);
+    assert_eq!(net.hosts[FAR].evidence.len(), 1, "the producer goes free");
+}
