@@ -96,7 +96,7 @@ impl Run {
         }
         for node in &self.nodes {
             while epoch(node).await <= before {
-                self.check_window(false).await;
+                self.check_window(RETAINED, false).await;
                 sleep(PAUSE).await;
             }
         }
@@ -113,7 +113,8 @@ impl Run {
                 PublishError::Disk(_) | PublishError::NotReady(_) | PublishError::Busy => {}
                 error => panic!("height {height}: {error}"),
             }
-            self.check_window(false).await;
+            // A block that is signed may have taken its place in the window.
+            self.check_window(RETAINED - u64::from(may_be_signed), false).await;
             sleep(PAUSE).await;
         }
         self.blocks.push(bytes);
@@ -127,15 +128,15 @@ impl Run {
         }
     }
 
-    /// No node denies a confirmed block of the window. With `waits`, each must come to serve them all.
-    async fn check_window(&self, waits: bool) {
-        for at in self.blocks.len().saturating_sub(RETAINED as usize)..self.blocks.len() {
+    /// No node denies one of the `newest` confirmed blocks. With `waits`, each must come to serve them all.
+    async fn check_window(&self, newest: u64, waits: bool) {
+        for at in self.blocks.len().saturating_sub(newest as usize)..self.blocks.len() {
             for node in &self.nodes {
                 loop {
                     match node.block(at as u64 + 1).await {
                         Ok(served) => break assert_eq!(served, self.blocks[at]),
                         Err(error @ (BlockError::Unknown | BlockError::TooOld { .. })) => {
-                            panic!("{error}")
+                            panic!("height {} of {}: {error}", at + 1, self.blocks.len())
                         }
                         Err(_) if waits => sleep(PAUSE).await,
                         Err(_) => break,
@@ -155,7 +156,7 @@ impl Run {
             Work::PublishAndPrune => {}
         }
         self.publish().await;
-        self.check_window(true).await;
+        self.check_window(RETAINED, true).await;
         let pruned = (self.blocks.len() as u64).saturating_sub(RETAINED);
         for node in &self.nodes {
             node.ready().await.unwrap();
