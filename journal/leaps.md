@@ -35,6 +35,7 @@ All simulated.
 
 - A node with no epoch took "no other witness objects" for an answer, and passed the leap.
 - Among two trusted producers, 300 far turns did not fit an answer to a poll, whose floor then made the leap look like an absence. A block that came live is no longer doubted.
+- A wiped producer signed in the hole below its lowest header, as it may below a leap. A hole that may be an absence now opens no height.
 - A chain that turned sparse asked each witness 188 times in 320 blocks for proofs that none could give. A node now asks for none while its own probation lasts.
 
 ## Cost

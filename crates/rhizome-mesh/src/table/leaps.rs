@@ -42,9 +42,13 @@ impl Table {
         self.leaps.pending.as_ref().map_or(Height::MAX, |passed| *passed.end())
     }
 
-    /// The same for a block at this height, which may be beyond that leap.
+    /// The same for a block at this height, which may be beyond that leap. One that is doubted opens no height.
     pub(super) fn before_leap_from(&self, height: Height) -> Height {
-        if height <= self.before_leap() { self.before_leap() } else { Height::MAX }
+        if height <= self.before_leap() && self.doubted_leap().is_none() {
+            self.before_leap()
+        } else {
+            Height::MAX
+        }
     }
 
     /// Heights that have had blocks if the pending leap is only this node's absence. They leave out both ends of the
