@@ -2,7 +2,7 @@
 
 use rhizome_mesh::{Height, Member, Positions};
 
-use crate::epochs::number;
+use crate::epochs::{number, put, refounded};
 use crate::net::{Net, TURNS, bytes, members, roster};
 use crate::pins::link;
 use crate::{chain, range};
@@ -147,6 +147,23 @@ fn a_chain_goes_on_that_changes_its_key_at_a_leap() {
     let mut net = running(&with_terms(&[1; 5], &[1, FAR]), &[]);
     chain(&mut net, (1..=10).chain([FAR]), 100, &[]);
     assert!(net.confirm(1, FAR).is_safe(), "the new key confirms nothing");
+}
+
+#[test]
+fn a_refounding_above_a_dead_producers_term_puts_its_successor_in_office() {
+    let all = with_terms(&[1; 6], &[1, 101]);
+    let mut net = running(&all, &[]);
+    chain(&mut net, 1..=10, 100, &[]);
+    net.stop(0);
+    let next = refounded(roster(all, TURNS), 100);
+    net.reload(&next);
+    net.run(25_000);
+    assert_eq!(
+        number(&mut net, 2),
+        next.genesis().map(|line| line.epoch),
+        "the dead producer is seated again"
+    );
+    assert_eq!(put(&mut net, 1, 101), Ok(()));
 }
 
 /// 0.4.0 trusted a successor from the start, and so kept no record of entered heights.

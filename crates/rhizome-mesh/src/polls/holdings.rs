@@ -47,7 +47,7 @@ impl Holdings<'_> {
     pub fn next_height(&self) -> Height {
         let newest =
             self.table.newest_first().find(|entry| entry.counts()).map(|entry| entry.height());
-        let first = Height(self.table.roster().first_height());
+        let first = Height(self.table.roster().first_open_height());
         newest.unwrap_or(self.table.floor()).plus(1).max(first)
     }
 

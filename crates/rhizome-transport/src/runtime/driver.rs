@@ -193,7 +193,7 @@ impl<H: Host> Driver<H> {
 
     fn next_height(&self) -> u64 {
         let newest = self.mesh.status().newest_known.unwrap_or(Height::ZERO);
-        newest.plus(1).0.max(self.mesh.roster().first_height())
+        newest.plus(1).0.max(self.mesh.roster().first_open_height())
     }
 
     pub(super) fn run(mut self, mailbox: Mailbox<Message<Driver<H>>>) {
