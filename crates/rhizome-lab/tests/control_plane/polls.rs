@@ -579,12 +579,17 @@ fn nor_does_one_that_has_cancelled_a_block_which_the_sole_producer_has_forgotten
 
 #[test]
 fn a_node_is_not_ready_without_the_block_that_a_restart_of_all_has_left_beyond_the_horizon() {
-    let waited = (1..=8).filter(|&seed| waits_for_a_block_beyond_the_horizon(seed)).count();
+    let waited = (1..=8).filter(|&seed| waits_for_a_block_beyond_the_horizon(seed, true)).count();
     assert!(waited > 0, "node 7 always got the block at once, so nothing was tested");
 }
 
+#[test]
+fn it_gets_that_block_without_a_position() {
+    assert!(!(1..=8).any(|seed| waits_for_a_block_beyond_the_horizon(seed, false)));
+}
+
 /// Whether node 7 went without block 41 until the hosts gave their position. It may get the block sooner.
-fn waits_for_a_block_beyond_the_horizon(seed: u64) -> bool {
+fn waits_for_a_block_beyond_the_horizon(seed: u64, loses_header_requests: bool) -> bool {
     let mut net =
         Net::new(8, roster(members(8, 3), Schedule::Turns { length: 20 })).with_seed(seed);
     net.start_all();
@@ -597,11 +602,15 @@ fn waits_for_a_block_beyond_the_horizon(seed: u64) -> bool {
     (0..8).for_each(|node| net.stop(node));
     (0..8).for_each(|node| net.start(node));
     net.tell(0..8, 0);
+    if loses_header_requests {
+        net.nodes[7].filter = Some(Box::new(|frame| !matches!(frame, Frame::HeaderRequest(_))));
+    }
     let is_wrong = |net: &Net| net.is_ready(7) && net.get(7, 41) != "200";
     assert!(!net.run_until(20_000, is_wrong));
     chain(&mut net, [21], 100, &[]);
     assert!(!net.run_until(10_000, is_wrong), "a late block hides the newest");
     let has_waited = net.get(7, 41) != "200";
+    net.nodes[7].filter = None;
     net.tell(0..7, 40);
     assert!(net.run_until(30_000, |net| net.is_ready(7)));
     assert_eq!(net.get(7, 41), "200");

@@ -7,6 +7,9 @@ use rhizome_wire::wire::{Digest, MAX_SPAN_BYTES, Phase, PollAnswer, fitting_span
 
 use super::holdings::Listing;
 
+/// The most bytes that one span takes.
+const LONGEST_SPAN: usize = 20;
+
 #[derive(Clone)]
 pub(super) struct Answer {
     /// When the poll was sent, less the age of a pin's answer.
@@ -80,6 +83,11 @@ impl Answer {
             held,
             used,
         }
+    }
+
+    /// The floor, unless a poll with more room would have got a lower one.
+    pub fn lowest_floor(&self) -> Option<Height> {
+        (!self.is_cut || len_of(&self.held) + LONGEST_SPAN > MAX_SPAN_BYTES).then_some(self.floor)
     }
 
     pub fn listed(&self) -> impl Iterator<Item = Span> {

@@ -29,8 +29,7 @@ impl Polls {
     /// one pin only if that producer is none of them.
     fn floor(&self, table: &Table) -> Height {
         let (read, near) = (&self.witnesses, table.position().end_of_near_terms());
-        let floor_of =
-            |fewest| read.highest(|answer| Some(answer.floor), (fewest, near), &self.asker);
+        let floor_of = |fewest| read.highest(Answer::lowest_floor, (fewest, near), &self.asker);
         if !self.is_second_hand() {
             return floor_of(2);
         }
