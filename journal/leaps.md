@@ -9,7 +9,7 @@ A chain's *stride* is the median of its last 64 steps. A *leap* is a step of ove
 Meanwhile the blocks above it push nothing out, and no witness promises its skip. Nothing has to be undone when the roster disowns it.
 
 - The window goes by the distance between listed blocks, and not by the header. The first header of a process skips nothing, and a thief starts a process.
-- A long absence looks the same in the table. The witnesses' answers to polls tell it apart: a third hold or have pruned heights in the middle of the hole.
+- A long absence looks the same in the table. The witnesses' answers to polls tell it apart: a third have come beyond the hole, and say that they have no leap on probation.
 - An empty node lists the newest blocks first, so it treats the heights below its lowest as such a hole.
 - The probation's room is saved before the block is delivered. Skips that 0.4.0 has promised have no such mark, and stay promised.
 
@@ -31,8 +31,9 @@ All but the last were weighed by argument.
 
 ## What failed on the way
 
-All simulated.
+The first came from real processes, and the others from simulations.
 
+- Nodes inferred an absence from the witnesses' floors and heights, [which failed in two ways](bugs/ke1-restart-ends-a-probation.md).
 - A node with no epoch took "no other witness objects" for an answer, and passed the leap.
 - Among two trusted producers, 300 far turns did not fit an answer to a poll, whose floor then made the leap look like an absence. A block that came live is no longer doubted.
 - A wiped producer signed in the hole below its lowest header, as it may below a leap. A hole that may be an absence now opens no height.

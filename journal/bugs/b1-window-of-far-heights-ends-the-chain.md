@@ -12,7 +12,7 @@
 
 **Cost.** See [the design](../leaps.md#cost).
 
-**Still open.** A leap that outlasts its probation is final. Among several trusted producers, a node that restarts during a long probation may take it for its own absence, and end it. A producer that restarts then signs below the leap only once that is disowned.
+**Still open.** A leap that outlasts its probation is final. Among several trusted producers, one that restarts during a long probation signs below the leap only once that is disowned.
 
 No rule can cure every number of far blocks. Take two runs in which a sole producer leaps and goes on, and no host gives a position. In one the leap is meant, and in the other the key is stolen.
 Nodes see the same until the roster changes, so once their disks are full they must do the same in both:

@@ -191,6 +191,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
                 is_settled: true,
                 is_cut: false,
                 is_firm: true,
+                has_leap: false,
                 is_granted: false,
                 age: Duration::from_nanos(3),
                 floor: Height(1),

@@ -1,6 +1,6 @@
 //! A trusted producer signs far heights, by mistake or with a stolen key.
 
-use rhizome_mesh::{Positions, Roster, Schedule};
+use rhizome_mesh::{Height, Positions, Roster, Schedule};
 
 use crate::chain;
 use crate::epochs::put;
@@ -113,6 +113,35 @@ fn a_node_that_starts_empty_after_the_leap_keeps_its_heights() {
     chain(&mut net, FAR..FAR + 400, 50, &[]);
     restart(&mut net, 5..6);
     assert_a_new_key_goes_on_at_11(&mut net);
+}
+
+/// No answer to a poll has room for so many spans.
+#[test]
+fn restarts_end_no_probation_of_sparse_far_blocks() {
+    let mut net = at_height_10();
+    restart(&mut net, 0..1);
+    chain(&mut net, (FAR..FAR + 800).step_by(2), 50, &[]);
+    restart(&mut net, 2..4);
+    restart(&mut net, 2..6);
+    assert_a_new_key_goes_on_at_11(&mut net);
+}
+
+#[test]
+fn an_empty_node_waits_for_a_leap_that_is_short_beside_the_chains_height() {
+    let mut net = Net::new(5, roster(members(5, 1), TURNS));
+    net.start_all();
+    chain(&mut net, (100_000..100_200).chain(200_000..200_260), 50, &[]);
+    net.wipe(4);
+    restart(&mut net, 4..5);
+    assert_eq!(net.get(4, 100_199), "200");
+}
+
+#[test]
+fn a_chains_second_block_may_be_a_leap() {
+    let mut net = Net::new(4, roster(members(4, 1), TURNS));
+    net.start_all();
+    chain(&mut net, [1, 1_000_000], 500, &[]);
+    assert!((0..4).all(|node| net.mesh(node).may_vouch(Height(2))));
 }
 
 #[test]

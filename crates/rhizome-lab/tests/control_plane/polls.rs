@@ -351,6 +351,7 @@ fn one_members_false_floor_stops_no_denial() {
         is_settled: true,
         is_cut: false,
         is_firm: true,
+        has_leap: false,
         is_granted: false,
         age,
         floor,
@@ -589,7 +590,7 @@ fn it_gets_that_block_without_a_position() {
 }
 
 /// Whether node 7 went without block 41 until the hosts gave their position. It may get the block sooner.
-fn waits_for_a_block_beyond_the_horizon(seed: u64, loses_header_requests: bool) -> bool {
+fn waits_for_a_block_beyond_the_horizon(seed: u64, loses_requests: bool) -> bool {
     let mut net =
         Net::new(8, roster(members(8, 3), Schedule::Turns { length: 20 })).with_seed(seed);
     net.start_all();
@@ -602,8 +603,9 @@ fn waits_for_a_block_beyond_the_horizon(seed: u64, loses_header_requests: bool) 
     (0..8).for_each(|node| net.stop(node));
     (0..8).for_each(|node| net.start(node));
     net.tell(0..8, 0);
-    if loses_header_requests {
-        net.nodes[7].filter = Some(Box::new(|frame| !matches!(frame, Frame::HeaderRequest(_))));
+    if loses_requests {
+        net.nodes[7].filter =
+            Some(Box::new(|frame| !matches!(frame, Frame::HeaderRequest(_) | Frame::Query(_))));
     }
     let is_wrong = |net: &Net| net.is_ready(7) && net.get(7, 41) != "200";
     assert!(!net.run_until(20_000, is_wrong));

@@ -76,7 +76,8 @@ impl<B: Backend> Mesh<B> {
         if let Some(lowest) = self.polls.lowest_used_below(table.first_height()) {
             table.lowest_witnessed = lowest;
         }
-        while table.doubted_leap().is_some_and(|heights| self.polls.have_used(&heights)) {
+        while table.doubted_leap().is_some_and(|height| self.polls.have_passed_without_leap(height))
+        {
             table.dismiss_leap();
         }
         let is_waiting = self.gate.put_off().next().is_some();

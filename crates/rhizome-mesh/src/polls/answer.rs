@@ -20,6 +20,8 @@ pub(super) struct Answer {
     /// See [`PollAnswer::is_firm`].
     pub is_firm: bool,
     pub is_cut: bool,
+    /// See [`PollAnswer::has_leap`].
+    pub has_leap: bool,
     /// If the member follows epochs: its wish, and whether that is in office.
     pub wish: Option<(Digest, bool)>,
     pub floor: Height,
@@ -48,6 +50,7 @@ impl Answer {
             is_settled,
             is_firm,
             is_cut,
+            has_leap: answer.has_leap,
             wish: (answer.post.phase != Phase::Diskless)
                 .then_some((answer.post.wish, answer.is_granted)),
             floor,
@@ -78,6 +81,7 @@ impl Answer {
             is_settled: false,
             is_firm: true,
             is_cut: false,
+            has_leap: false,
             wish: None,
             floor,
             held,

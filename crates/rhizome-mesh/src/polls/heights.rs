@@ -1,7 +1,7 @@
 //! What the answers to polls show of where the chain has been, to a node whose own position does not.
 
 use rhizome_wire::names::Height;
-use rhizome_wire::spans::{self, Span};
+use rhizome_wire::spans;
 
 use super::Polls;
 use super::answer::Answer;
@@ -42,14 +42,10 @@ impl Polls {
         floors.find(is_backed).map_or(Height::ZERO, |(_, floor)| floor)
     }
 
-    /// Whether the answers show that these heights have had blocks, or that all blocks are above them.
-    pub fn have_used(&self, heights: &Span) -> bool {
-        let meets = |span: &Span| span.start() <= heights.end() && heights.start() <= span.end();
+    /// Whether enough members have come beyond a height, and have no leap on probation.
+    pub fn have_passed_without_leap(&self, height: Height) -> bool {
         self.is_attested(|answer| {
-            let is_above = answer.held.last().is_some_and(|lowest| lowest.start() > heights.end());
-            answer.floor >= *heights.start()
-                || answer.held.iter().any(meets)
-                || is_above && !answer.is_cut
+            !answer.has_leap && answer.held.first().is_some_and(|newest| *newest.end() > height)
         })
     }
 

@@ -469,6 +469,7 @@ impl Polls {
             is_settled,
             is_firm,
             is_granted,
+            has_leap: table.has_leap(),
             is_cut,
             age,
             floor,

@@ -32,6 +32,8 @@ const SURVEY_BLOCKS: usize = SPREADING_BLOCKS / 2;
 pub(super) struct Leaps {
     /// The heights that the lowest leap on probation has passed over.
     pending: Option<Span>,
+    /// See [`Table::has_leap`].
+    has_both_sides: bool,
     /// Below this height, what looks like a leap is only blocks that this node has missed.
     missed_below: Height,
 }
@@ -51,16 +53,19 @@ impl Table {
         }
     }
 
-    /// Heights that have had blocks if the pending leap is only this node's absence. They leave out both ends of the
-    /// leap, where the node may have missed blocks in any case.
-    pub fn doubted_leap(&self) -> Option<Span> {
-        let passed = self.leaps.pending.as_ref()?;
-        let quarter = (passed.end().0 - passed.start().0) / 4;
-        let is_doubted = may_follow_missed(self.listed(passed.end().plus(1))?, *passed.start());
-        is_doubted.then(|| passed.start().plus(quarter)..=Height(passed.end().0 - quarter))
+    /// Whether a leap on probation has listed blocks on both sides.
+    pub fn has_leap(&self) -> bool {
+        self.leaps.has_both_sides
     }
 
-    /// The witnesses have shown that the [doubted](Self::doubted_leap) heights had blocks.
+    /// The height before the pending leap, if that may be only this node's absence.
+    pub fn doubted_leap(&self) -> Option<Height> {
+        let passed = self.leaps.pending.as_ref()?;
+        may_follow_missed(self.listed(passed.end().plus(1))?, *passed.start())
+            .then_some(*passed.end())
+    }
+
+    /// The witnesses have shown that the [doubted](Self::doubted_leap) leap is none, or is final.
     pub fn dismiss_leap(&mut self) {
         if let Some(passed) = self.leaps.pending.take() {
             self.leaps.missed_below = passed.end().plus(1);
@@ -95,7 +100,10 @@ impl Table {
             self.skips.end_probation(height);
             self.save_skips();
         }
-        self.leaps.pending = self.lowest_pending_leap();
+        let mut pending = self.pending_leaps();
+        self.leaps.has_both_sides =
+            pending.first().is_some_and(|highest| highest.start().below() > self.floor);
+        self.leaps.pending = pending.pop();
     }
 
     /// Whether the delivered blocks above a leap exceed its room. Once the leap is disowned, no other key adds to them.
@@ -109,7 +117,8 @@ impl Table {
         })
     }
 
-    fn lowest_pending_leap(&self) -> Option<Span> {
+    /// The heights that each leap on probation has passed over, highest first.
+    fn pending_leaps(&self) -> Vec<Span> {
         let mut earlier = self.newest_first().filter(|entry| entry.counts());
         let room = self.room_of(self.retain + 2 * SURVEY_BLOCKS);
         let newest = fitting(earlier.clone(), PROBATION_BLOCKS + SURVEY_BLOCKS, room);
@@ -131,7 +140,7 @@ impl Table {
             let is_pending = is_leap && !(is_doubted && height <= self.leaps.missed_below);
             is_pending.then(|| previous.plus(1)..=height.below())
         });
-        leaps.last()
+        leaps.collect()
     }
 
     /// Whether a step is a trusted producer's leap, in a chain that has had these heights, highest first.
@@ -141,9 +150,12 @@ impl Table {
         earlier: impl Iterator<Item = Height> + Clone,
     ) -> bool {
         let steps = earlier.clone().zip(earlier.clone().skip(1)).map(|(to, from)| to.0 - from.0);
+        // After a single block, the only step is the one from the chain's beginning.
+        let first_step = previous.0.saturating_sub(self.roster.first_height() - 1);
+        let after_one = first_step.saturating_mul(STRIDES).min(LONG_SKIP);
         self.is_far((previous, height))
             && earlier.clone().next().is_some()
-            && height > previous.plus(longest_step(steps).unwrap_or(LONG_SKIP))
+            && height > previous.plus(longest_step(steps).unwrap_or(after_one))
     }
 
     /// Whether it would be one in a dense chain.

@@ -51,7 +51,8 @@ impl Table {
 
     /// Whether they are, and have left a height behind.
     pub(super) fn have_witnesses_passed(&self, height: Height) -> bool {
-        self.trails_witnesses() && height <= self.witnessed.floor
+        let oldest = self.witnessed.heights.iter().nth_back(self.retain - 1);
+        self.trails_witnesses() && (height <= self.witnessed.floor || Some(&height) < oldest)
     }
 
     /// Whether an entry takes one of the places of witnessed blocks. After a restart only its height shows that.

@@ -44,6 +44,8 @@ pub struct PollAnswer {
     pub is_firm: bool,
     /// The witnesses that the sender's post wishes for are in office.
     pub is_granted: bool,
+    /// The sender keeps blocks on both sides of a leap that is on probation.
+    pub has_leap: bool,
     /// If the poll had hops: how long ago the sender was last up to date.
     pub age: Duration,
     /// The sender cannot tell whether the heights up to this one had blocks.
@@ -77,7 +79,8 @@ impl Poll {
 impl PollAnswer {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<PollAnswer, Malformed> {
         let (stamp, flags) = (rest.try_get_u64()?, rest.try_get_u8()?);
-        let [is_settled, is_cut, is_firm, is_granted] = [1, 2, 4, 8].map(|bit| flags & bit != 0);
+        let [is_settled, is_cut, is_firm, is_granted, has_leap] =
+            [1, 2, 4, 8, 16].map(|bit| flags & bit != 0);
         let age = Duration::from_nanos(take_varint(rest)?);
         let (floor, needs) = (Height(rest.try_get_u64()?), rest.try_get_u16()?);
         let post = Post::parse(rest)?;
@@ -88,6 +91,7 @@ impl PollAnswer {
             is_cut,
             is_firm,
             is_granted,
+            has_leap,
             age,
             floor,
             needs,
@@ -103,7 +107,8 @@ impl PollAnswer {
             u8::from(self.is_settled)
                 | u8::from(self.is_cut) << 1
                 | u8::from(self.is_firm) << 2
-                | u8::from(self.is_granted) << 3,
+                | u8::from(self.is_granted) << 3
+                | u8::from(self.has_leap) << 4,
         );
         put_varint(out, self.age.as_nanos() as u64);
         out.put_u64(self.floor.0);
