@@ -464,6 +464,7 @@ impl Chain {
     fn follow_roster<B: Backend>(&mut self, mesh: &Mesh<B>) {
         if !self.witnesses.are_of(mesh) {
             let old = std::mem::replace(&mut self.witnesses, Witnesses::of(mesh));
+            self.recall.handle_roster(mesh);
             if old.epoch() != self.witnesses.epoch() {
                 self.recall.handle_new_epoch();
             }

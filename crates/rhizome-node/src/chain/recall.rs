@@ -30,8 +30,8 @@ pub(super) struct Recall {
     has_a_say: bool,
     /// When the first answer came, or this node found that its own weight needs none.
     listening_since: Time,
-    /// The highest header of this node's that a witness has shown.
-    highest: Height,
+    /// For each of this node's signers, the highest header that a witness has shown.
+    shown: BTreeMap<Option<PublicKey>, SignedHeader>,
     /// It has signed no higher one that was confirmed.
     is_over: bool,
     ask_at: Time,
@@ -45,7 +45,7 @@ impl Recall {
             answers: BTreeMap::new(),
             has_a_say: false,
             listening_since: Time::MAX,
-            highest: Height::ZERO,
+            shown: BTreeMap::new(),
             is_over: false,
             ask_at: Time::ZERO,
         }
@@ -72,7 +72,7 @@ impl Recall {
         };
         let is_refused = self.answers.keys().any(|witness| !is_free(witness))
             && !witnesses.have_answered(&is_free, true);
-        height <= self.highest.max(self.starts.word()) || is_refused
+        height <= self.highest().max(self.starts.word()) || is_refused
     }
 
     /// Whether this node may have given a receipt at this height that its disk does not show.
@@ -91,7 +91,7 @@ impl Recall {
 
     /// Takes the operator's word, which cannot unsay a header.
     pub fn vouch(&mut self, highest: Height, witnesses: &Witnesses) {
-        let word = highest.max(self.highest);
+        let word = highest.max(self.highest());
         if witnesses.is_off {
             self.starts.vouch_alone(word);
         } else {
@@ -129,10 +129,11 @@ impl Recall {
         self.handle_claim::<B>(mesh.config(), &history.claim);
         if let Ok(header) = SignedHeader::parse(history.header)
             && let height = header.height()
-            && height > self.highest
-            && mesh.recall_header(now, header)
+            && let signer = header.fields().signer
+            && self.shown.get(&signer).is_none_or(|shown| height > shown.height())
+            && mesh.recall_header(now, header.clone())
         {
-            self.highest = height;
+            self.shown.insert(signer, header);
             self.starts.handle_header(height);
         }
         if !witnesses.are_in(history.office) {
@@ -180,6 +181,15 @@ impl Recall {
         if self.is_asking(witnesses) { self.ask_at } else { Time::MAX }
     }
 
+    /// Forgets the headers whose signer the roster has struck out, as a restart would.
+    pub fn handle_roster<B: Backend>(&mut self, mesh: &Mesh<B>) {
+        self.shown.retain(|_, header| header.fields().producer_in(mesh.roster()).is_some());
+    }
+
+    fn highest(&self) -> Height {
+        self.shown.values().map(SignedHeader::height).max().unwrap_or(Height::ZERO)
+    }
+
     fn is_asking(&self, witnesses: &Witnesses) -> bool {
         (!self.is_over || self.starts.is_in_a_round()) && !witnesses.is_off
     }
@@ -207,7 +217,7 @@ impl Recall {
             info!(
                 answered,
                 of = all,
-                highest = self.highest.0,
+                highest = self.highest().0,
                 "the witnesses have said what this node has signed"
             );
         }

@@ -161,6 +161,20 @@ fn a_new_signers_key_cures_a_wrong_leap() {
 }
 
 #[test]
+fn so_it_does_if_the_producer_has_restarted_since_the_leap() {
+    let (mut network, members, home) = started(4, 1);
+    let _signer = home.start("signer", &["1", "2"]);
+    network.spread([1, 1_000_000]);
+    network.nodes[0].kill();
+    network.nodes[0].start();
+    network.nodes[0].await_ready();
+    let next = with_signers(&members, &[from(1, 1), from(2, 2)]);
+    network.nodes.iter().for_each(|node| drop(reload_disowning(node, &next)));
+    network.spread([2]);
+    network.nodes[0].put(5_000_000, b"leap").assert_error(422, "leap");
+}
+
+#[test]
 fn a_restart_after_a_cured_leap_still_guards_the_unconfirmed_blocks() {
     let (mut network, members, home) = started(4, 1);
     let _signer = home.start("signer", &["1", "2"]);
