@@ -149,6 +149,27 @@ fn a_chain_goes_on_that_changes_its_key_at_a_leap() {
     assert!(net.confirm(1, FAR).is_safe(), "the new key confirms nothing");
 }
 
+/// Node 2 signs as if it were alone, by a roster of its own. Its headers skip the others' turns.
+#[test]
+fn one_of_several_producers_brings_its_sole_term_no_nearer_with_skips() {
+    let mut all = members(6, 3);
+    all[..2].iter_mut().for_each(|member| member.last_height = Some(999));
+    let mut net = Net::new(6, roster(all, TURNS));
+    let mut alone = members(6, 0);
+    alone[2] = members(6, 3).remove(2);
+    net.nodes[2].config.roster = roster(alone, TURNS).into();
+    net.nodes[2].config.publish_copies = 0;
+    net.start_all();
+    for height in (60..=600).step_by(60) {
+        net.tell(0..2, height);
+        chain(&mut net, [height], 1000, &[]);
+    }
+    net.run(3000);
+    net.show(2, 5, &net.dud(2, 1000, 0));
+    net.run(3000);
+    assert_eq!(net.mesh(5).status().newest_known, Some(Height(600)));
+}
+
 #[test]
 fn a_refounding_above_a_dead_producers_term_puts_its_successor_in_office() {
     let all = with_terms(&[1; 6], &[1, 101]);

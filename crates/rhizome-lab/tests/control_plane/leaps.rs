@@ -107,6 +107,15 @@ fn a_node_that_was_away_for_the_leap_keeps_its_heights() {
 }
 
 #[test]
+fn so_does_one_that_was_away_for_two_leaps() {
+    let mut net = at_height_10();
+    net.stop(5);
+    chain(&mut net, [FAR / 2].into_iter().chain(FAR..FAR + 260), 50, &[]);
+    net.start(5);
+    assert_a_new_key_goes_on_at_11(&mut net);
+}
+
+#[test]
 fn a_node_that_starts_empty_after_the_leap_keeps_its_heights() {
     let mut net = at_height_10();
     net.wipe(5);

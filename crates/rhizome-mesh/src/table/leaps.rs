@@ -73,12 +73,18 @@ impl Table {
         self.review_leaps();
     }
 
-    /// How far beyond its newest block a sole producer could sign the next without a leap, by its headers.
+    /// How far beyond its newest block the producer in office could sign the next without a leap. Only the skips that it
+    /// has signed in a term of its own count, since no other producer is trusted, and holes may be this node's absence.
     pub(super) fn longest_step(&self) -> u64 {
         let counted = self.newest_first().filter(|entry| entry.counts());
-        let headers = counted.map(|entry| entry.header.fields());
-        let later = headers.filter(|header| header.previous > Height::ZERO);
-        longest_step(later.map(|header| header.height.0 - header.previous.0)).unwrap_or(0)
+        let run_of = |entry: &Entry| self.roster.terms().run_of(entry.height().0);
+        let present = counted.clone().next().map(run_of);
+        let steps =
+            counted.take_while(|entry| Some(run_of(entry)) == present).filter_map(|entry| {
+                let previous = self.signed_previous(entry).max(self.before(entry.height()));
+                (previous > Height::ZERO).then(|| entry.height().0 - previous.0)
+            });
+        longest_step(steps).unwrap_or(0)
     }
 
     /// Puts the skip from `previous` to a block on probation, if it is a leap. Returns whether that is news.
