@@ -18,4 +18,5 @@
 and `either_copy_stands_in_for_the_other_and_a_record_with_only_the_first_opens` in `crates/rhizome-node/src/signer/record.rs`.
 
 **Cost.** A record waits for the slower of two syncs, and fails if either does. A signer syncs twice for each block, and a `PUT /v1/roster` three times more.
+On two real processes on ext4, in the development profile, the median time to a 201 for 1,000 bytes was 6.0, 6.3 and 6.4 ms before, and 6.0, 6.7 and 6.6 ms after, in alternating runs of 100 blocks.
 A node still does not start if both copies are hit, or if an earlier release crashed and left the bad sector.

@@ -7,7 +7,7 @@
 **Cause.** Release 0.4.0 deleted the file after one failed read. The cure for that made every failed read fatal.
 
 **Fix.** A start reads the file up to three times, and then goes without it. That is safe, since the node then refuses more receipts and asks the witnesses for its proofs.
-No later start may use the file's waivers after that. So the file's checksum has a salt, which is in the log and changes at such a start. Only if the log takes no record is the file removed.
+No later start may use the file's waivers after that. So the file's checksum has a salt, which is in the log and changes at such a start. The start also tries to remove the file, and needs only one of the two to succeed.
 
 We did not move the skips themselves into the log. A sparse chain saves up to 68 kB of them every second, which would push clients' cursors out within half a minute.
 

@@ -179,15 +179,16 @@ impl Store {
             parse_counted(rest).filter(|bytes| self.checksum_of_skips(bytes) == *hash)
         });
         if self.file_errors.lock().contains_key(SKIPS) {
-            self.commit(|staged| {
+            let salted = self.commit(|staged| {
                 let salt = staged.ledger().last_index().to_le_bytes();
                 staged
                     .ledger()
                     .pages(Topic::SKIPS, &salt)
                     .into_iter()
                     .for_each(|page| staged.push(page));
-            })
-            .or_else(|_| self.disk.remove(SKIPS).and_then(|()| self.disk.sync_dir("")))?;
+            });
+            // Either is enough. The removal also keeps later starts from reporting the file again.
+            salted.or(self.disk.remove(SKIPS).and_then(|()| self.disk.sync_dir("")))?;
         }
         Ok(skips)
     }

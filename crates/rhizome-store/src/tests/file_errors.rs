@@ -71,9 +71,7 @@ fn skips_outlive_a_power_loss_and_no_changed_bit_goes_unnoticed() {
         disk.tamper("skips", |bytes| bytes[at] ^= 1);
         let (store, found) = try_open(&disk).unwrap();
         assert_shows(&store, "skips");
-        assert!(found.skips.is_empty());
-        disk.tamper("skips", |bytes| bytes[at] ^= 1);
-        assert!(try_open(&disk).unwrap().1.skips.is_empty(), "the file counts again");
+        assert!(found.skips.is_empty() && disk.read("skips", 100).is_err());
     }
 }
 
@@ -83,10 +81,12 @@ fn skips_that_a_start_could_not_read_never_count_again_and_later_ones_do() {
     for _ in 0..2 {
         write(&store, "skips").unwrap();
         assert_eq!(try_open(&disk).unwrap().1.skips, "proven");
+        let file = disk.read("skips", 100).unwrap();
         disk.spoil_sectors("skips", 0..1);
         assert_eq!(try_open(&disk).unwrap().1.skips, "");
         disk.lose_power(Survivors::None);
-        disk.spoil_sectors("skips", 0..0);
+        // As if its removal had failed too.
+        disk.replace("skips", &file).unwrap();
         let found;
         (store, found) = try_open(&disk).unwrap();
         assert_eq!(found.skips, "");
