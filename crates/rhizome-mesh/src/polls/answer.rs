@@ -7,6 +7,9 @@ use rhizome_wire::wire::{Digest, MAX_SPAN_BYTES, Phase, PollAnswer, fitting_span
 
 use super::holdings::Listing;
 
+/// The most bytes that one span takes.
+const LONGEST_SPAN: usize = 20;
+
 #[derive(Clone)]
 pub(super) struct Answer {
     /// When the poll was sent, less the age of a pin's answer.
@@ -17,6 +20,8 @@ pub(super) struct Answer {
     /// See [`PollAnswer::is_firm`].
     pub is_firm: bool,
     pub is_cut: bool,
+    /// See [`PollAnswer::has_leap`].
+    pub has_leap: bool,
     /// If the member follows epochs: its wish, and whether that is in office.
     pub wish: Option<(Digest, bool)>,
     pub floor: Height,
@@ -45,6 +50,7 @@ impl Answer {
             is_settled,
             is_firm,
             is_cut,
+            has_leap: answer.has_leap,
             wish: (answer.post.phase != Phase::Diskless)
                 .then_some((answer.post.wish, answer.is_granted)),
             floor,
@@ -75,11 +81,17 @@ impl Answer {
             is_settled: false,
             is_firm: true,
             is_cut: false,
+            has_leap: false,
             wish: None,
             floor,
             held,
             used,
         }
+    }
+
+    /// The floor, unless a poll with more room would have got a lower one.
+    pub fn lowest_floor(&self) -> Option<Height> {
+        (!self.is_cut || len_of(&self.held) + LONGEST_SPAN > MAX_SPAN_BYTES).then_some(self.floor)
     }
 
     pub fn listed(&self) -> impl Iterator<Item = Span> {

@@ -32,6 +32,8 @@ const SURVEY_BLOCKS: usize = SPREADING_BLOCKS / 2;
 pub(super) struct Leaps {
     /// The heights that the lowest leap on probation has passed over.
     pending: Option<Span>,
+    /// See [`Table::has_leap`].
+    has_both_sides: bool,
     /// Below this height, what looks like a leap is only blocks that this node has missed.
     missed_below: Height,
 }
@@ -42,21 +44,28 @@ impl Table {
         self.leaps.pending.as_ref().map_or(Height::MAX, |passed| *passed.end())
     }
 
-    /// The same for a block at this height, which may be beyond that leap.
+    /// The same for a block at this height, which may be beyond that leap. One that is doubted opens no height.
     pub(super) fn before_leap_from(&self, height: Height) -> Height {
-        if height <= self.before_leap() { self.before_leap() } else { Height::MAX }
+        if height <= self.before_leap() && self.doubted_leap().is_none() {
+            self.before_leap()
+        } else {
+            Height::MAX
+        }
     }
 
-    /// Heights that have had blocks if the pending leap is only this node's absence. They leave out both ends of the
-    /// leap, where the node may have missed blocks in any case.
-    pub fn doubted_leap(&self) -> Option<Span> {
+    /// Whether a leap on probation has listed blocks on both sides.
+    pub fn has_leap(&self) -> bool {
+        self.leaps.has_both_sides
+    }
+
+    /// The height before the pending leap, if that may be only this node's absence.
+    pub fn doubted_leap(&self) -> Option<Height> {
         let passed = self.leaps.pending.as_ref()?;
-        let quarter = (passed.end().0 - passed.start().0) / 4;
-        let is_doubted = may_follow_missed(self.listed(passed.end().plus(1))?, *passed.start());
-        is_doubted.then(|| passed.start().plus(quarter)..=Height(passed.end().0 - quarter))
+        may_follow_missed(self.listed(passed.end().plus(1))?, *passed.start())
+            .then_some(*passed.end())
     }
 
-    /// The witnesses have shown that the [doubted](Self::doubted_leap) heights had blocks.
+    /// The witnesses have shown that the [doubted](Self::doubted_leap) leap is none, or is final.
     pub fn dismiss_leap(&mut self) {
         if let Some(passed) = self.leaps.pending.take() {
             self.leaps.missed_below = passed.end().plus(1);
@@ -64,12 +73,18 @@ impl Table {
         self.review_leaps();
     }
 
-    /// How far beyond its newest block a sole producer could sign the next without a leap, by its headers.
+    /// How far beyond its newest block the producer in office could sign the next without a leap. Only the skips that it
+    /// has signed in a term of its own count, since no other producer is trusted, and holes may be this node's absence.
     pub(super) fn longest_step(&self) -> u64 {
         let counted = self.newest_first().filter(|entry| entry.counts());
-        let headers = counted.map(|entry| entry.header.fields());
-        let later = headers.filter(|header| header.previous > Height::ZERO);
-        longest_step(later.map(|header| header.height.0 - header.previous.0)).unwrap_or(0)
+        let run_of = |entry: &Entry| self.roster.terms().run_of(entry.height().0);
+        let present = counted.clone().next().map(run_of);
+        let steps =
+            counted.take_while(|entry| Some(run_of(entry)) == present).filter_map(|entry| {
+                let previous = self.signed_previous(entry).max(self.before(entry.height()));
+                (previous > Height::ZERO).then(|| entry.height().0 - previous.0)
+            });
+        longest_step(steps).unwrap_or(0)
     }
 
     /// Puts the skip from `previous` to a block on probation, if it is a leap. Returns whether that is news.
@@ -91,7 +106,10 @@ impl Table {
             self.skips.end_probation(height);
             self.save_skips();
         }
-        self.leaps.pending = self.lowest_pending_leap();
+        let mut pending = self.pending_leaps();
+        self.leaps.has_both_sides =
+            pending.first().is_some_and(|highest| highest.start().below() > self.floor);
+        self.leaps.pending = pending.pop();
     }
 
     /// Whether the delivered blocks above a leap exceed its room. Once the leap is disowned, no other key adds to them.
@@ -105,7 +123,8 @@ impl Table {
         })
     }
 
-    fn lowest_pending_leap(&self) -> Option<Span> {
+    /// The heights that each leap on probation has passed over, highest first.
+    fn pending_leaps(&self) -> Vec<Span> {
         let mut earlier = self.newest_first().filter(|entry| entry.counts());
         let room = self.room_of(self.retain + 2 * SURVEY_BLOCKS);
         let newest = fitting(earlier.clone(), PROBATION_BLOCKS + SURVEY_BLOCKS, room);
@@ -127,7 +146,7 @@ impl Table {
             let is_pending = is_leap && !(is_doubted && height <= self.leaps.missed_below);
             is_pending.then(|| previous.plus(1)..=height.below())
         });
-        leaps.last()
+        leaps.collect()
     }
 
     /// Whether a step is a trusted producer's leap, in a chain that has had these heights, highest first.
@@ -137,9 +156,12 @@ impl Table {
         earlier: impl Iterator<Item = Height> + Clone,
     ) -> bool {
         let steps = earlier.clone().zip(earlier.clone().skip(1)).map(|(to, from)| to.0 - from.0);
+        // After a single block, the only step is the one from the chain's beginning.
+        let first_step = previous.0.saturating_sub(self.roster.first_height() - 1);
+        let after_one = first_step.saturating_mul(STRIDES).min(LONG_SKIP);
         self.is_far((previous, height))
             && earlier.clone().next().is_some()
-            && height > previous.plus(longest_step(steps).unwrap_or(LONG_SKIP))
+            && height > previous.plus(longest_step(steps).unwrap_or(after_one))
     }
 
     /// Whether it would be one in a dense chain.
