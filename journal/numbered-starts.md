@@ -54,5 +54,7 @@ In the first it must sign that height unaided. So it does in the second. Only a 
 
 `crates/rhizome-lab/tests/control_plane/starts.rs` plays the model's histories on the real mesh and chain, simulated. `crates/rhizome/tests/processes/starts.rs` has real processes.
 One of the simulated tests has over 1,000 kills and 100 handovers, amid cuts, loss, liars and wiped witnesses, and no sound disk may become outdated.
+The first drawn histories passed with the claims switched off: a witness nearly always had the last block. They now hide one on purpose.
+Switching off the claims, the proof by a header, the pages, the number in receipts or the saved state each fails a test. We did not try that for the other rules.
 
 We also ran five real processes on the audit's disks that lose power, three times. The producer had 514 kills and 516 losses of power in all, each up to 1 s after its start, beside 58 handovers and 47 losses of power at witnesses. It was never outdated, and all 114 blocks were confirmed.

@@ -155,6 +155,7 @@ impl History {
             {
                 self.start_on_another_disk(self.shape.twin() - process)
             }
+            17.. if !self.is_sound() => self.sign_unseen_and_die(process),
             _ => {}
         }
         for _ in 0..self.rng.random_range(1..3) {
@@ -176,6 +177,24 @@ impl History {
         } else if self.processes().is_empty() {
             self.start_on_another_disk(process);
         }
+    }
+
+    /// The worst case: no witness hears of the last block.
+    fn sign_unseen_and_die(&mut self, process: usize) {
+        cut_off(&mut self.net, []);
+        self.net.run_until(10_000, |net| net.is_ready(process));
+        // Only a later block exposes an image. Other disks must be exposed without one.
+        for _ in 0..3 * usize::from(self.fault == Fault::OldImage) {
+            self.copies.push(self.net.nodes[process].disk.clone());
+            self.offer(process);
+            self.net.run(1000);
+            self.check();
+        }
+        cut_off(&mut self.net, [process]);
+        self.offer(process);
+        self.net.run(100);
+        self.kill(process);
+        cut_off(&mut self.net, []);
     }
 
     fn start_on_another_disk(&mut self, process: usize) {
@@ -328,6 +347,22 @@ fn of_three_equals_a_superseded_twin_gets_no_201_from_one_witness_that_tells_it_
     assert_eq!(put(&mut net, 0, 2).unwrap_err(), "Unconfirmed { copies: 1, needed: 2 }");
     net.nodes[1].filter = None;
     assert!(net.run_until(10_000, |net| net.is_outdated(0)));
+}
+
+#[test]
+fn witnesses_that_took_office_after_a_start_expose_a_backup_from_before_it() {
+    let mut net = FOUR.running(1);
+    let backup = net.nodes[0].disk.clone();
+    net.start(0);
+    net.run(10_000);
+    net.stop(0);
+    net.reload(&FOUR.roster(1));
+    net.run(30_000);
+    (1..=FOUR.team).for_each(|node| net.stop(node));
+    net.nodes[0].disk = backup;
+    net.start(0);
+    assert!(net.run_until(30_000, |net| net.is_ready(0)));
+    assert_eq!(put(&mut net, 0, 1), Err("Outdated".into()));
 }
 
 #[test]
