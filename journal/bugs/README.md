@@ -38,6 +38,7 @@ These are the open and partly fixed bugs, worst first.
 
 | What you see | What to do |
 |---|---|
+| The simplex example [can stall if all its validators lose their disks](kb1-simplex-validator-with-an-old-disk-forks.md), although followers have the chain. | Replace one validator's disk at a time. |
 | [A witness with over two thirds of the stake that loses its disk](g6-large-witness-never-returns.md) never takes office again, and nothing is confirmed. | Refound. |
 | [Two of three witnesses stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md), until the third is back. | Have four witnesses. |
 | [A chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md) if the new term begins over 16 of its usual steps after the last block, and beyond the horizon. | Lower the old key's `last_height` to its last block. |

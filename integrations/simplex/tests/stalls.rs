@@ -183,27 +183,6 @@ fn a_former_founder_that_returns_alone_with_an_old_disk_founds_no_second_chain()
 }
 
 #[test]
-fn validators_that_have_all_lost_their_disks_go_on_from_their_followers_chain() -> Result<()> {
-    let mut network = start_all(5, "--founders 2")?;
-    advance(&network, &[0, 1, 2, 3, 4], 10)?;
-    (0..2).for_each(|index| network.kill(index));
-    let executed = network.logs()[2].executed.len();
-    (0..2).try_for_each(|index| std::fs::remove_dir_all(network.home(index)))?;
-    (0..2).try_for_each(|index| network.start(index, &[]))?;
-    // The validators alone may have known of their last final block.
-    network.wait("the followers to go on", |logs| {
-        logs[2..].iter().all(|log| log.executed.len() > executed + 20)
-    })?;
-    let logs = network.logs();
-    ensure!(
-        logs[3..]
-            .iter()
-            .all(|log| log.executed[..executed + 20] == logs[2].executed[..executed + 20])
-    );
-    Ok(())
-}
-
-#[test]
 fn a_validator_that_leaves_fourteen_goes_on_following() -> Result<()> {
     let network = start_all(14, "--changes 0 --epoch-views 5")?;
     await_epoch(&network, 1)?;

@@ -48,3 +48,22 @@ impl RollCall {
         self.caught_up.wait().await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use commonware_cryptography::Signer;
+
+    use super::*;
+    use crate::committee::Nodes;
+    use crate::network::free_address;
+
+    #[test]
+    fn a_peer_counts_only_once_this_node_knows_of_the_view_that_it_first_named() {
+        let peer = Nodes::new(0, vec![free_address()]).signers[0].public_key();
+        let roll_call = RollCall::new(3);
+        roll_call.record(&peer, (0, 40), (0, 0));
+        assert!(!roll_call.caught_up.initialized());
+        roll_call.record(&peer, (0, 45), (0, 40));
+        assert!(roll_call.caught_up.initialized());
+    }
+}
