@@ -190,6 +190,7 @@ fn a_block_that_only_half_hold_is_neither_denied_nor_replaced() {
     network.nodes[3..5].iter_mut().for_each(Node::start);
     eventually("all have the block", || (try_all(&network.nodes) == lacking.len()).then_some(()));
     network.nodes[1..3].iter_mut().for_each(Node::start);
+    network.nodes[0].give_word();
     for at in [0, 7] {
         network.nodes[at].publish(2, b"another").assert_error(409, "conflict");
     }
