@@ -100,20 +100,19 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. Findings that are one bug share a file.
 
-## Open (66)
+## Open (44)
 
 | Bug | Found by |
 |---|---|
 | [A flattener, or three liars, add over a quarter to the p99](attackers-cost-over-a-quarter.md) | a developer, who played [the attackers on fresh seeds](../hostile-peers.md#the-attackers-that-spend-on-fresh-seeds) |
-| [B1. A window of far heights erases the chain's blocks](b1-window-of-far-heights-ends-the-chain.md) | the project |
-| [B15. A producer that has lost its disk signs against its own broken stream](b15-wiped-producer-contradicts-its-stream.md) | the project |
+| [B104. A message that is sent just after its addressee's restart can be lost](b104-vote-is-lost-just-after-a-restart.md) | the project, in 9 of 94,530 messages of an audit |
+| [B12. A roster that was put is dropped after a lost disk or an edit of the roster file](b12-given-roster-is-dropped.md) | the project |
 | [B17. Heights that a producer skips across its restart are a gap](b17-skip-across-a-restart-is-a-gap.md) | [an audit](storm-gives-needless-gaps.md) |
-| [B23. Two processes with one key both get a 201 for one height](b23-twins-both-get-201.md) | the project |
-| [B29. A `first_height` above confirmed blocks hides them from an empty node](b29-first-height-hides-confirmed-blocks.md) | the project, as [the cost of an earlier fix](first-height-above-confirmed-blocks.md) |
-| [B32. A confirmed block is refused once the witnesses have pruned it](b32-old-confirmed-block-is-refused.md) | the project |
-| [B53. An overlapping `PUT` closes a height whose write has failed](b53-later-block-closes-a-failed-height.md) | the project |
-| [B54. A follower stays unready for blocks that its pins lack](b54-follower-stays-unready.md) | the project |
-| [B60. One crafted roster takes a node past 1 GiB](b60-crafted-roster-fills-memory.md) | the project itself, with a script by the outside tester of the guards |
+| [B3. Blocks at rounds that never began count towards the window](b3-unused-rounds-count.md) | the project, as [the cost of an earlier fix](c04-skipped-heights-erase-the-window.md) |
+| [B52. A client that has lost a broken stream's bytes cannot fill that height](b52-broken-stream-binds-its-height.md) | the project |
+| [B67. A hostile producer's early blocks use up their heights](b67-early-blocks-use-up-heights.md) | the project, as a documented limit |
+| [B76. After a double signature, a plain `GET` goes on giving the loser](b76-plain-get-gives-the-loser.md) | the project |
+| [B77. A node with an empty or old disk delivers blocks again](b77-lost-disk-delivers-again.md) | the project |
 | [Blocks on borrowed trees are late if all expected producers relay nothing](borrowed-trees-beside-sinkholes-are-late.md) | a test whose random draws had shifted |
 | [CL1. A far block that needs over 6.6 s never comes by hash](cl1-slow-block-never-comes-through-a-relay.md) | an outside tester of the clients |
 | [CO10. Two members with no stake keep a new network from starting](co10-members-without-stake-stop-a-founding.md) | an outside tester of the core |
@@ -124,15 +123,11 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [CP5. Loss that begins during a shortage of CPU cuts all rates](cp5-loss-during-a-shortage-cuts-rates.md) | the outside tester of nodes that are short of CPU |
 | [CP6. At a node that is short of CPU, a fetch by hash waits behind catch-up](cp6-by-hash-waits-behind-catch-up.md) | the outside tester of nodes that are short of CPU |
 | [A crash before a ban is synced gives the peer another batch](crash-before-a-ban-is-synced.md) | outside review |
-| [E1. Relays without a host stop while too few keepers are up](e01-relays-stall-without-keepers.md) | the sixth edition of the fault mixes |
 | [A large block from a far holder takes over 3 s by hash](far-large-block-is-late-by-hash.md) | measuring the fix of [C21](c21-false-offers-hide-a-holder.md) |
 | [On a fast line, a node that is short of CPU gets a block only when the load ends](fast-line-outruns-a-slow-node.md) | `scripts/relays.py`, once it kept ten blocks on their way |
-| [On a fast chain a disk has a few more than 160 block files](files-outlast-their-pruning.md) | a tester |
-| [G10. A follower that was away serves the loser, and never says `disputed`](g10-returning-follower-is-told-of-no-dispute.md) | the outside tester of quorums |
 | [G6. After a handover, an emptied witness with over two thirds never returns](g6-large-witness-never-returns.md) | the outside tester of quorums |
 | [G7. Two of three stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md) | the outside tester of quorums |
-| [G9. A third block at a height hides a double signature](g9-third-block-hides-the-evidence.md) | the outside tester of quorums |
-| [A handover closes the height of a block that is beyond the horizon](handover-shuts-an-early-block.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
+| [An image of a running producer can sign an unconfirmed height again](image-of-a-running-producer-signs-again.md) | the project, in the design of [numbered starts](../numbered-starts.md) |
 | [J1. A stream that the neighbours decline holds up its producer's other blocks](j1-declined-stream-holds-up-blocks.md) | the outside tester of the data path |
 | [J2. Relays drop a stream that needs over 4 s of the uplink, and blame its producer](j2-long-stream-is-dropped.md) | the outside tester of the data path |
 | [J3. A block that needs over 4 s of the uplink stands still, and breaks `stable`](j3-large-block-stands-still.md) | the outside tester of the data path |
@@ -140,57 +135,47 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [J6. After 32 abandoned streams, a producer streams no more and does not say so](j6-streaming-stops-after-hang-ups.md) | the outside tester of the data path |
 | [J7. With `mtu = 9000`, a node on an ordinary lossy path falls ever further behind](j7-narrow-path-among-jumbo-frames.md) | the outside tester of the data path |
 | [K7. The backlog after a pause or a crash is late](k07-backlog-after-a-pause-is-late.md) | outside review |
-| [A kill loses the trace of a block that was late within the last minute](kill-loses-a-late-trace.md) | a tester of the promises |
+| [KB2. A block of an archive that has just returned gets a 404](kb2-returned-archive-is-not-asked.md) | a tester of the clients |
+| [KB4. A pin with an empty disk denies its follower's archive](kb4-new-pin-hides-its-followers-archive.md) | a tester of the clients |
+| [KB5. A node denies a block without asking its archive](kb5-connected-archive-is-not-asked.md) | a tester of the clients |
+| [KF1. Twins both get a 201 after a word during a partition](kf1-twins-after-a-word.md) | a tester of numbered starts |
+| [KF2. After an upgrade node by node, the producer refuses new heights until it restarts](kf2-409-after-a-slow-upgrade.md) | a tester of numbered starts |
+| [KF3. The word gets 204 before it is synced](kf3-word-is-not-synced.md) | a tester of numbered starts |
 | [A block is late if many of its producer's first hops fail](late-behind-failed-first-hops.md) | outside review |
 | [Blocks are late on machines that are short of CPU](late-on-busy-machines.md) | outside review |
-| [LD10. Steady changes of stake stop the handovers](ld10-steady-changes-of-stake-stop-handovers.md) | the outside tester of the others' leads |
-| [LD11. A 33rd rival costs a node the confirmed block](ld11-33rd-rival-cancels-the-confirmed-block.md) | the outside tester of the others' leads |
-| [LD12. Two of three confirm nothing under `"any"`](ld12-two-of-three-confirm-nothing-under-any.md) | the outside tester of the others' leads |
-| [LD17. A node that has said `disputed` may have lost the evidence](ld17-evidence-is-lost-after-disputed.md) | the outside tester of the others' leads |
-| [LD9, OP7. A node with an empty disk depends on the first term's witnesses](ld9-empty-node-asks-the-first-terms-witnesses.md) | the outside tester of the others' leads, and that of the operator's tools |
 | [Blocks pile up behind a hidden producer's only sentry](lone-sentry-falls-behind.md) | a test whose random draws had shifted |
 | [N9. A node that is never idle believes in random loss for ever](n09-random-loss-is-believed-for-ever.md) | outside review |
 | [N10. `lean` breaks when blocks are rare](n10-rare-blocks-break-lean.md) | outside review |
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
-| [OP4. A block that was signed again after a lost disk is never repaired](op4-block-signed-again-is-never-repaired.md) | the outside tester of the operator's tools |
-| [OP8. A hidden member's status is healthy during a stalled change](op8-hidden-member-is-healthy-too-soon.md) | an outside tester of the operator's tools |
-| [P1, the rest. A height that was never confirmed can be signed again after a lost disk](p01-unconfirmed-height-signed-again.md) | outside review |
-| [PB3. Evidence from a stream is saved and never listed](pb3-evidence-from-a-stream-is-never-listed.md) | the outside tester of other projects' bug reports |
-| [PB5. When members die, repeats of small messages take most of the uplink](pb5-repeats-take-the-uplink.md) | the outside tester of other projects' faults |
-| [A follower stays unready for a block that its pins do not deliver](pins-starve-a-follower.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
-| [RC5. With one public member, a plain restart leaves every node unready](rc5-hub-is-never-ready-after-a-restart.md) | the outside tester of the record of requests |
-| [RT7. A large producer's early block keeps restarted nodes unready](rt7-early-block-keeps-restarted-nodes-unready.md) | a second tester of the fixes to the witnesses |
-| [SD1. After a power loss a producer stays `busy`, although a quorum is up](sd1-power-loss-keeps-a-producer-busy.md) | the outside tester of disks |
-| [SD6. The lost file of a rival is not fetched again](sd6-lost-file-of-a-rival-is-never-fetched.md) | the outside tester of disks |
-| [SR1. A start's objection ends without consent](sr1-objection-ends-without-consent.md) | a tester of the fixes to the store and rosters |
-| [SR5. A sparse chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md) | a tester of the fixes to the store and rosters |
-| [ST1. A long backlog of unconfirmed blocks hangs its producer](st1-backlog-hangs-the-producer.md) | the outside tester of stress |
-| [ST2. A returning follower loses blocks that its pins hold](st2-returning-follower-loses-blocks.md) | the outside tester of stress and catch-up |
-| [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
-| [A producer that has no record of a 201 answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
-| [Z4. A disowned block still uses up the heights that it skipped](z4-disowned-block-keeps-the-heights-below-it.md) | the outside tester of the operator's tools |
 
-## Partly fixed (37)
+## Partly fixed (40)
 
 | Bug | Found by |
 |---|---|
 | [Session keys are not wiped](admitted-session-keys-not-wiped.md) | outside review |
+| [B1. A window of far heights erases the chain's blocks](b1-window-of-far-heights-ends-the-chain.md) | the project |
+| [B11. What an upgrade cannot carry over](b11-upgrade-without-directories.md) | the project |
+| [B2. A position that is far too high takes away a node's guard](b2-far-position-removes-the-guard.md) | the project, as a documented limit |
+| [B24. A height that the operator gives too low can be signed again](b24-false-word-frees-a-height.md) | the project |
+| [B4. Over a third of the producers, or whoever adds the last key, can lead nodes astray](b4-keepers-lead-nodes-astray.md) | the project, as [the cost of an earlier fix](c05-one-producer-erases-nodes.md) |
+| [B68. A stream that ends with other bytes, or a second set of manifests, leaves no evidence](b68-faults-that-leave-no-evidence.md) | the project |
+| [B9. Deliveries are lost if both copies of the log lose them](b9-both-copies-lose-records.md) | the project |
 | [A BBR flow on the producer's line makes every block late](bbr-flow-starves-a-producer.md) | outside review |
 | [C3 = P6. With few holders, catch-up takes far over 60 s](c03-catch-up-from-few-holders.md) | outside review |
 | [C21. Two hostile members hide a far holder from a search](c21-false-offers-hide-a-holder.md) | outside review |
-| [CL6. A transport drops the only block of a height, and is ready without it](cl6-transport-drops-a-heights-only-block.md) | a tester of the clients |
 | [CO4. One lying pin of five has a follower deny a confirmed block](co4-one-lying-pin-denies-a-block.md) | a tester of the core |
-| [A node stays unready for a confirmed block that finds no place](confirmed-block-finds-no-place.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
+| [E1. Relays without a host stop while too few keepers are up](e01-relays-stall-without-keepers.md) | the sixth edition of the fault mixes |
 | [E2. A hostile producer's block that most neighbours hold keeps a node unready](e02-hostile-blocks-keep-a-node-unready.md) | the sixth edition of the fault mixes |
 | [F4. Requests for hashes that nobody has delay a block that a neighbour holds](f04-absent-hashes-delay-a-block.md) | a tester of fetching |
-| [GD1. One member can aim other nodes' votes at a third party](gd1-votes-go-to-a-third-party.md) | the outside tester of bad input and guards |
 | [K5. `lean` breaks when delays wander](k05-wandering-delays-break-lean.md) | outside review |
 | [K8. A producer whose line is out tells nobody to wait](k08-cut-off-producer-is-not-busy.md) | outside review |
 | [K9. A node exchanges pieces of one block with more than twelve peers](k09-more-than-twelve-peers.md) | outside review |
 | [K11. An honest producer is refused after a restart, and its block is late](k11-producer-is-refused-after-a-restart.md) | outside review |
 | [K13. The checker's excuses passed real breaches](k13-checker-passes-breaches.md) | outside review |
-| [LD15. Large messages within the rations are lost on a long path](ld15-large-messages-are-lost-on-a-long-path.md) | the outside tester of the others' leads |
+| [KA2. An inherited stray gets the true leader's block a 409](ka2-inherited-stray-shuts-out-a-block.md) | a tester of the core |
+| [KA3. One new disk of two witnesses denies a confirmed block](ka3-one-of-two-witnesses-denies-a-block.md) | a tester of the core |
+| [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [M11. A bad piece can go unseen, so its sender is not cut off](m11-bad-pieces-go-unseen.md) | outside review |
 | [N2 and K6. Bursts that lose most packets, but not all, cut the rate and make blocks late](n02-partial-bursts-cut-the-rate.md) | outside review |
 | [N4. A majority of slow relays makes the nodes on good lines late](n04-slow-relays-make-others-late.md) | outside review |
@@ -198,22 +183,18 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [N6. `lean` breaks when the loss comes in partial bursts](n06-partial-bursts-break-lean.md) | outside review |
 | [N8, K10 and P11. Policers and narrow shared lines drop far more than a tenth](n08-policers-are-flooded.md) | outside review |
 | [O8. A follower gets 404 by hash for blocks that a reachable member holds](o08-follower-denies-a-block.md) | a tester of the operator's tools |
-| [OP7. The first term's producer revives epoch 0 after a replaced disk](op7-first-producer-revives-its-epoch.md) | a tester of the operator's tools |
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
-| [R2, C23, P14. A node is ready, and says 404, while headers that its neighbours hold have not entered](r02-stale-position-is-ready.md) | a tester of the core |
-| [RC7. Messages between hidden members get 202 and never arrive](rc7-messages-between-hidden-members.md) | the outside tester of the record of requests |
 | [A hidden member notices late that its sentry has restarted](restarted-sentry-is-noticed-late.md) | a test of votes while nodes restart |
 | [A delay that rises under load is taken for a queue, and blocks take up to 22 s](rising-delay-cuts-the-downlink.md) | a tester of the promises, and traced by a tester of the fix of [K5](k05-wandering-delays-break-lean.md) |
+| [SR5. A sparse chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md) | a tester of the fixes to the store and rosters |
 | [A node whose cores are wholly used misses blocks until the load ends](starved-node-falls-behind.md) | a developer, when a test came to fail on its own seed |
-| [T17. With two producers, a node that is far behind never learns the position](t17-node-never-learns-the-position.md) | a tester of the core |
 | [T22. A producer behind a closed NAT confirms nothing if a third of its witnesses are behind one too](t22-closed-nats-stop-confirmations.md) | a tester of the promises |
 | [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
-| [V5. On a fast chain, a node that was away for less than the window loses blocks](v05-fast-chain-outruns-catch-up.md) | a tester of the promises |
-| [WT1. Backups that are restored one by one give a height two confirmed blocks](wt1-restored-witnesses-vouch-for-the-loser.md) | a tester of the fixes to the witnesses |
+| [A producer that has no record of a 201 answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (378)
+## Fixed (446)
 
 | Bug | Found by |
 |---|---|
@@ -232,11 +213,24 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [An entry need not own its link key](admitted-unowned-link-key.md) | outside review |
 | [Anyone can use up the API's 512 connections](api-connections-can-be-used-up.md) | a developer |
 | [B10. A block file that goes bad under a running node is never mended](b10-rotten-file-is-never-mended.md) | the project itself, and shown by the outside tester of leads |
+| [B15. A producer that has lost its disk signs against its own broken stream](b15-wiped-producer-contradicts-its-stream.md) | the project |
+| [B16. A producer that has lost its file `segments` signs against its own stream](b16-lost-segments-free-a-signed-height.md) | the project, from reading |
 | [B20. A 404 by hash denies a block whose holder could not answer](b20-silence-counts-as-no.md) | the list of known bugs |
+| [B23. Two processes with one key both get a 201 for one height](b23-twins-both-get-201.md) | the project |
 | [B25. The only public member denies a confirmed block, if no long list of witnesses helps it](b25-only-public-member-denies-a-block.md) | the project, as [the cost of an earlier fix](hub-polls-pins-that-are-no-witnesses.md) |
 | [B26. A hidden producer confirms blocks that other members deny](b26-hidden-tier-confirms-what-members-deny.md) | the project, which listed it as a limit |
+| [B28. After a restart a `Transport` signs a second block for a height](b28-transport-signs-again-after-a-restart.md) | the project |
+| [B29. A `first_height` above confirmed blocks hides them from an empty node](b29-first-height-hides-confirmed-blocks.md) | the project, as [the cost of an earlier fix](first-height-above-confirmed-blocks.md) |
+| [B32. A confirmed block is refused once the witnesses have pruned it](b32-old-confirmed-block-is-refused.md) | the project |
+| [B33. Two sides never say `disputed` if one has pruned the height before they meet](b33-dispute-at-a-pruned-height.md) | the project |
 | [B5. A start takes a roster that disowns confirmed blocks](b5-start-disowns-confirmed-blocks.md) | the project, as [the cost of an earlier fix](roster-disowns-blocks.md) |
+| [B53. An overlapping `PUT` closes a height whose write has failed](b53-later-block-closes-a-failed-height.md) | the project |
+| [B54. A follower stays unready for blocks that its pins lack](b54-follower-stays-unready.md) | the project |
+| [B57. One bad sector keeps a node from starting until an operator helps](b57-bad-sector-needs-an-operator.md) | the project |
+| [B58. A full disk stops pruning if the reserve is of no use](b58-full-disk-without-a-reserve.md) | the project |
+| [B60. One crafted roster takes a node past 1 GiB](b60-crafted-roster-fills-memory.md) | the project itself, with a script by the outside tester of the guards |
 | [B62, PB2 and GD4. Clients send the token to programs that are not its node](b62-token-goes-to-a-stranger.md) | the project itself (B62), the outside tester of other projects' faults (PB2) and the outside tester of the guards (GD4) |
+| [B63. A roster with no `schedule` lets each producer take the others' heights](b63-silent-schedule-lets-any-sign.md) | the project, as a documented limit |
 | [B64. Any local user can read a node's messages](b64-any-user-reads-messages.md) | the project itself, with a script by the outside tester of the guards |
 | [B7. Other producers' blocks push out an accepted block](b7-other-producers-push-out-a-block.md) | the project's own audits, and shown by the outside tester of leads |
 | [Part of a hidden producer's burst of small blocks is never confirmed](burst-is-never-confirmed.md) | a developer, from a tester's lead |
@@ -260,6 +254,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [CL3. The Python chain stalls after its validators restart](cl3-python-chain-stalls-after-restarts.md) | a tester of the clients |
 | [CL4. The Python archive ends after its node has made a new token](cl4-archive-ends-at-a-new-token.md) | the outside tester of the clients |
 | [CL5. A confirmed block is `unconfirmed` once witnesses have cancelled it](cl5-cancel-takes-a-receipt-back.md) | a tester of the clients |
+| [CL6. A transport drops the only block of a height, and is ready without it](cl6-transport-drops-a-heights-only-block.md) | a tester of the clients |
 | [CO1. A liar closes 2^50 coming heights](co1-liar-closes-all-coming-heights.md) | a tester of the core |
 | [CO2. A successor whose term is far off erases every confirmed block](co2-successor-erases-the-chain.md) | a tester of the core |
 | [CO3. Under a third of the stake takes nodes into a far term, which erases them](co3-two-more-ways-into-a-far-term.md) | a tester of the core |
@@ -268,6 +263,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [CO8. A roll-back turns an emptied witness into a sound one](co8-rolled-back-witness-passes-for-sound.md) | a tester of the core |
 | [CO9. One early block lets a liar close a million coming heights](co9-early-block-opens-a-term-to-a-liar.md) | a tester of the core |
 | [A compressed upload is signed as the block](compressed-upload-is-signed.md) | a tester |
+| [A node stays unready for a confirmed block that finds no place](confirmed-block-finds-no-place.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [CP1. Seconds without enough CPU shut a member out for three minutes](cp1-shunned-after-a-shortage.md) | the outside tester of nodes that are short of CPU |
 | [A cut around the witnesses' seats leaves nodes ready without a confirmed block](cut-around-the-seats.md) | [the audit](../../audit/README.md#results), simulated |
 | [Loss and cuts wear out a node's lookouts](cut-in-two-steps.md) | reading, then simulated with 200 members |
@@ -278,6 +274,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [D7. Block files that vanish under a running node are not fetched again](d07-files-vanish-under-a-running-node.md) | a tester of the promises |
 | [D8. Nodes whose data directories are swapped for copies while they run confirm blocks that a restart loses](d08-directory-is-swapped-under-a-node.md) | a tester of the last fixes |
 | [D9. Nodes whose logs are overwritten in place while they run confirm blocks that a restart loses](d09-log-is-overwritten-in-place.md) | a tester of the operator's tools |
+| [A damaged file `members` lets a start take any roster, and an unreadable `disowned` counts as empty](damaged-members-skips-the-check.md) | a second reading |
 | [A node that heard a dead proposal first never gets the confirmed block](dead-header-blocks-its-rival.md) | testers of the core |
 | [The default `publish_quorum` does not follow a reloaded roster](default-quorum-ignores-a-reload.md) | a developer |
 | [The deployment files disagree with the node](deploy-files-disagree.md) | a tester of real hosts' faults |
@@ -296,6 +293,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [On a fast chain that skips heights, a returning node reports skipped heights as gaps](fast-sparse-chain-gives-needless-gaps.md) | the audit |
 | [A fetch by hash answers before the block is delivered](fetch-by-hash-answers-before-the-delivery.md) | a tester of the clients and connectors |
 | [A stored block that is cancelled and then fetched is never offered again](fetched-block-stays-cancelled.md) | a tester of the clients. A tester of the core showed that the first fix missed blocks in memory |
+| [On a fast chain a disk has a few more than 160 block files](files-outlast-their-pruning.md) | a tester |
 | [A roster whose `first_height` is above confirmed blocks hides them](first-height-above-confirmed-blocks.md) | a tester of the operator's tools |
 | [A producer ringed by sinkholes could wait for ever to judge them](first-hops-that-were-never-judged.md) | `roots_that_claim_what_the_producer_has_not_sent_*`, on a build with [the ledger](../ledger.md) |
 | [A follower never hears of a block that its pin has as a rival](follower-never-hears-of-a-rival.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
@@ -303,12 +301,15 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [Two followers that pin each other poll without a pause](followers-renew-each-others-polls.md) | a test |
 | [`fsck` can bring back the note of an earlier clean stop](fsck-brings-back-a-clean-stop.md) | a tester |
 | [G1 = I1. A node is ready without confirmed blocks whose headers wait](g1-waiting-header-excuses-a-block.md) | the outside tester of confirmations and handovers, and the outside tester of the clients |
+| [G10. A follower that was away serves the loser, and never says `disputed`](g10-returning-follower-is-told-of-no-dispute.md) | the outside tester of quorums |
 | [G11 = LD1. A founder that once had a quorum's stake revives the first epoch](g11-large-founder-revives-the-first-epoch.md) | the outside tester of confirmations and handovers, and the outside tester of the leads |
 | [G2, LD13, PB6. A node refuses the roster that is in force everywhere else](g2-returning-node-refuses-the-roster-in-force.md) | the outside testers of quorums (G2), of the others' leads (LD13), and of other projects' bug reports (PB6) |
 | [G3. A change of validators loses confirmed blocks](g3-handover-leaves-blocks-behind.md) | the outside tester of confirmations and handovers |
 | [G4 = LD8. A node is ready without confirmed blocks once the witnesses' horizon has fallen](g4-ready-after-the-horizon-falls.md) | the outside tester of confirmations and handovers, and the outside tester of the leads |
 | [G5. A handover closes heights that were in no dispute](g5-handover-closes-undisputed-heights.md) | the outside tester of confirmations and handovers |
 | [G8. A 201 with fewer copies than `publish_copies`](g8-fewer-copies-than-publish-copies.md) | the outside tester of confirmations and handovers |
+| [G9. A third block at a height hides a double signature](g9-third-block-hides-the-evidence.md) | the outside tester of quorums |
+| [GD1. One member can aim other nodes' votes at a third party](gd1-votes-go-to-a-third-party.md) | the outside tester of bad input and guards |
 | [GD2. A false proof from the archive gets an honest node banned](gd2-false-proof-gets-a-node-banned.md) | the outside tester of bad input and guards |
 | [GD3. Idle readers of a topic fill the node's memory](gd3-idle-readers-fill-memory.md) | the outside tester of the guards |
 | [GD5. A stranger's entry steers the operator's terminal](gd5-entry-steers-the-terminal.md) | the outside tester of the guards |
@@ -324,6 +325,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [H9. The socket's metrics do not count what they say](h09-socket-counts.md) | outside review |
 | [H10. A scenario's fault strikes nobody, and every promise holds](h10-a-fault-strikes-nobody.md) | a tester who replayed the faults that operators of other validators have reported |
 | [A client that half-closes its connection gets no answer](half-closed-client-gets-no-answer.md) | a tester |
+| [A handover closes the height of a block that is beyond the horizon](handover-shuts-an-early-block.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [A handover to a newcomer stops a healthy network](handover-to-a-newcomer-stalls.md) | `a_producer_hands_over_at_a_height_*`, when epochs came |
 | [Retiring a producer that has its own witnesses gives two 201s at one height](heir-confirms-beside-the-retired-producer.md) | a tester of the operator's changes |
 | [After a handover, a node is ready without a confirmed block that had a rival](heirs-hold-only-a-rival.md) | [the audit](../../audit/README.md#results), on real processes |
@@ -349,6 +351,22 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A request whose JSON body stalls keeps its connection for ever](json-body-has-no-timeout.md) | a tester of the clients and connectors |
 | [K1 = C14. Two false receipts lose a confirmed block](k01-false-receipts-lose-a-block.md) | outside review |
 | [K12 and N11. The lab reported breaches that were its own](k12-lab-raises-false-alarms.md) | outside review |
+| [KA1. A restart and a handover confirm a second block](ka1-handover-confirms-an-inherited-loser.md) | a tester of the core |
+| [KA5. An emptied producer refuses confirmed bytes before it has their header](ka5-409-before-the-header-has-come.md) | a tester of the core |
+| [KB6. Messages to a member behind loss fill the uplink, and others are lost](kb6-lossy-member-fills-the-uplink.md) | a tester of the clients |
+| [KB7. `Questions::next` never returns after a stop](kb7-questions-never-end.md) | a tester of the clients |
+| [KC1. Among unequal windows, disks that are replaced in turn lose blocks](kc1-short-windows-refute-old-blocks.md) | a tester of the operator's tools |
+| [KC2. After a short freeze, the metrics call late blocks punctual](kc2-frozen-node-reports-no-late-block.md) | a tester of the operator's tools |
+| [KC3 = KA4. A backup from before a handover takes office at once](kc3-backup-of-an-earlier-epoch-votes-at-once.md) | a tester of the operator's tools, and one of the core |
+| [KC4. Without epochs, disks that are replaced in turn lose blocks](kc4-no-epoch-is-healthy-too-soon.md) | a tester of the operator's tools |
+| [KC5. A refounding seats the dead producer again, and its successor stalls](kc5-refounding-reseats-the-dead-producer.md) | a tester of the operator's tools |
+| [KC6. `publish` finds no height after a cured leap or a refounding](kc6-commands-go-by-a-cured-leap.md) | a tester of the operator's tools |
+| [KC7. `config check` passes a directory on which the start fails](kc7-config-check-passes-a-start-that-fails.md) | a tester of the operator's tools |
+| [KC9. A follower in a faultless network blames its pins](kc9-follower-blames-honest-pins.md) | a tester of the operator's tools |
+| [KE1, KE2, KE4, KE5. Some leaps lose their probation, or get none](ke1-restart-ends-a-probation.md) | a tester of [the probation](../leaps.md) |
+| [KE3. A producer that has restarted since a leap refuses the new signer's blocks](ke3-recalled-leap-outlives-its-key.md) | a tester of [the probation](../leaps.md) |
+| [KE6. One of several producers forges the stride, and is trusted in its far term](ke6-forged-stride-opens-a-far-term.md) | a tester of the fix of [SR5](sr5-sparse-chain-stalls-at-a-change-of-key.md) |
+| [A kill loses the trace of a block that was late within the last minute](kill-loses-a-late-trace.md) | a tester of the promises |
 | [L1. A long partition never heals if both sides get blocks](l01-long-partition-never-heals.md) | outside review |
 | [L2. A stranger silences a node with forged initiations](l02-replies-fill-the-send-buffer.md) | outside review |
 | [L3. Dead hosts in the same subnet stop the votes to live peers](l03-dead-hosts-stop-votes.md) | outside review |
@@ -363,10 +381,16 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [L12. A replayed echo costs 170 times a forged one](l12-replayed-echo-is-dear.md) | outside review |
 | [A block is late at a node whose neighbours all die while it arrives](late-after-all-neighbours-die.md) | a developer, when a fault mix came to fail on its own seed |
 | [On a fast chain, one producer's late blocks push each other out of memory](late-blocks-evict-each-other.md) | outside review, which saw an honest node wait 19 s for two small blocks. The lab reported nothing |
+| [LD10. Steady changes of stake stop the handovers](ld10-steady-changes-of-stake-stop-handovers.md) | the outside tester of the others' leads |
+| [LD11. A 33rd rival costs a node the confirmed block](ld11-33rd-rival-cancels-the-confirmed-block.md) | the outside tester of the others' leads |
+| [LD12. Two of three confirm nothing under `"any"`](ld12-two-of-three-confirm-nothing-under-any.md) | the outside tester of the others' leads |
+| [LD15. Large messages within the rations are lost on a long path](ld15-large-messages-are-lost-on-a-long-path.md) | the outside tester of the others' leads |
+| [LD17. A node that has said `disputed` may have lost the evidence](ld17-evidence-is-lost-after-disputed.md) | the outside tester of the others' leads |
 | [LD3. A witness without its logs stays in office](ld3-witness-without-its-logs-stays-in-office.md) | the outside tester of leads |
 | [LD4. A handover copies no block that the old witnesses do not list](ld4-handover-copies-only-listed-blocks.md) | the outside tester of the leads |
 | [LD5. A power loss makes a node forget its first position](ld5-first-position-is-forgotten.md) | the outside tester of leads |
 | [LD7. Newcomers refound without the survivors' blocks](ld7-newcomers-refound-alone.md) | the outside tester of the leads |
+| [LD9, OP7. A node with an empty disk depends on the first term's witnesses](ld9-empty-node-asks-the-first-terms-witnesses.md) | the outside tester of the others' leads, and that of the operator's tools |
 | [A long window made a handover outlast "ready"](long-window-slows-a-handover.md) | a simulated change of stake among four witnesses that keep 4,096 blocks |
 | [An upgraded node that lost its epoch counted as sound](lost-epoch-counts-as-migrated.md) | reading the code |
 | [A lot from a roster that is not in office makes a node ready](lot-of-another-roster.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
@@ -407,11 +431,15 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [OP1. A sole survivor confirms a height from before its refounding](op1-survivor-signs-below-the-refounding.md) | a tester of the operator's tools |
 | [OP2. A founder that is restored from an early backup confirms alone](op2-restored-founder-confirms-alone.md) | a tester of the operator's tools |
 | [OP3. A producer's own disowned block is `unconfirmed` without end](op3-disowned-own-block-has-no-final-answer.md) | an outside tester of the operator's tools |
+| [OP4. A block that was signed again after a lost disk is never repaired](op4-block-signed-again-is-never-repaired.md) | the outside tester of the operator's tools |
 | [OP5. A reload during a signature stops the chain one window later](op5-reload-misses-the-block-being-signed.md) | an outside tester of the operator's tools |
 | [OP6. A new signer's key does not cure a wrong leap](op6-new-signer-key-does-not-cure-a-leap.md) | an outside tester of the operator's tools |
+| [OP7. The first term's producer revives epoch 0 after a replaced disk](op7-first-producer-revives-its-epoch.md) | a tester of the operator's tools |
+| [OP8. A hidden member's status is healthy during a stalled change](op8-hidden-member-is-healthy-too-soon.md) | an outside tester of the operator's tools |
 | [Another network's roster was said to disown blocks](other-network-said-to-disown.md) | a new test |
 | [A producer's own block is delivered after its rival](own-block-follows-its-rival.md) | a model's reading |
 | [P1 = S1, C13. An honest producer gets a 201 for two blocks at one height](p01-two-confirmations-at-one-height.md) | outside review |
+| [P1, the rest. A height that was never confirmed can be signed again after a lost disk](p01-unconfirmed-height-signed-again.md) | outside review |
 | [P3. Nodes that are cut off together say ready, and deny confirmed blocks](p03-island-says-ready.md) | outside review |
 | [P4. With several producers and no position, a new node takes no block for 10 s](p04-trusted-producers-wait-ten-seconds.md) | outside review |
 | [P5. False 404 and "ready" just after a heal or a short pause](p05-false-404-after-a-pause.md) | outside review |
@@ -419,17 +447,21 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [P13. One of several producers still signs after it has been cut off for 5 s](p13-cut-off-producer-still-signs.md) | outside review |
 | [A test of `cancel` fails now and then](padding-fails-a-test-of-cancel.md) | CI |
 | [PB1. A proxy's maintenance page passes for a confirmation, and for a block](pb1-maintenance-page-passes-for-a-block.md) | the outside tester of other projects' faults |
+| [PB3. Evidence from a stream is saved and never listed](pb3-evidence-from-a-stream-is-never-listed.md) | the outside tester of other projects' bug reports |
 | [PB4. Uploads without a length grow a fast producer past 1 GiB](pb4-chunked-uploads-fill-the-heap.md) | the outside tester of other projects' faults |
+| [PB5. When members die, repeats of small messages take most of the uplink](pb5-repeats-take-the-uplink.md) | the outside tester of other projects' faults |
 | [PB7. An abstract `NOTIFY_SOCKET` is never told anything](pb7-abstract-notify-socket.md) | the outside tester of other projects' faults |
 | [PB8. A signer whose folder was swapped for a copy signs a height twice](pb8-signer-writes-to-a-moved-record.md) | the outside tester of other projects' faults |
 | [PB9. Clients with no token take a node past 1 GiB with unfinished headers](pb9-unfinished-headers-fill-memory.md) | the outside tester of other projects' faults |
 | [A pin's rival makes a follower give up the confirmed block](pins-rival-outvotes-the-confirmed-block.md) | [a second reading](../second-reading-0.4.md) |
+| [A follower stays unready for a block that its pins do not deliver](pins-starve-a-follower.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [The manual's pipe confirms half a block if the builder dies](pipe-confirms-half-a-block.md) | the outside tester of other projects' faults |
 | [The disk stories of `cut-off` fail now and then, because the polluter has nothing to relay](polluter-has-nothing-to-relay.md) | a developer |
 | [`rhizome publish` advises a height from a node that is not ready](publish-advises-a-stale-height.md) | a tester of the clients and connectors |
 | [The Python client ends in a traceback if an answer is cut within its headers](python-client-fails-on-a-cut-answer.md) | a tester of the clients and connectors |
 | [A block that waited to be signed is delivered after its rival](queued-block-follows-its-rival.md) | the audit |
 | [A producer that is a quorum alone waits for a first answer](quorum-of-one-waits-for-an-answer.md) | [the mixes of rosters](../roster-mixes.md), in two of 5,000 seeds |
+| [R2, C23, P14. A node is ready, and says 404, while headers that its neighbours hold have not entered](r02-stale-position-is-ready.md) | a tester of the core |
 | [R3. A node that has lost its block files says ready at once](r03-lost-files-are-ready.md) | a tester of the core |
 | [R4. A returning member loses the oldest blocks that it missed](r04-returning-member-loses-the-oldest.md) | a tester of the core |
 | [R5 = D6. A client's reads stop the check of stored blocks, and the check takes over a minute](r05-reads-stop-the-check-of-files.md) | a tester of the core, and a tester of the store |
@@ -440,7 +472,9 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [RC2. One restored witness of four has confirmed blocks denied](rc2-one-restored-witness-denies-a-block.md) | the outside tester who judged a record of requests against the promises |
 | [RC3. A restored witness votes before it has caught up](rc3-restored-witness-votes-at-once.md) | the outside tester who recorded requests under faults |
 | [RC4. One empty disk of four gives a silent gap](rc4-one-empty-disk-gives-a-silent-gap.md) | the outside tester who judged a record of requests against the promises |
+| [RC5. With one public member, a plain restart leaves every node unready](rc5-hub-is-never-ready-after-a-restart.md) | the outside tester of the record of requests |
 | [RC6. A read by hash gets the 404 of an earlier search](rc6-later-call-gets-an-earlier-404.md) | the outside tester who judged a record of requests against the promises |
+| [RC7. Messages between hidden members get 202 and never arrive](rc7-messages-between-hidden-members.md) | the outside tester of the record of requests |
 | [RC8. Disks that are replaced one by one lose confirmed blocks](rc8-replaced-disks-lose-blocks.md) | the outside tester who recorded requests under faults |
 | [A node is ready before it has stored a rival](ready-before-the-rival-is-stored.md) | review. Simulated, and with real nodes on a failing disk |
 | [A node that refuses the loser at a height is ready without the winner](ready-without-the-winner.md) | reading the fix for [the new witnesses](heirs-hold-only-a-rival.md) |
@@ -450,6 +484,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [Two sides of a partition that have different blocks for a height never tell their clients](rivals-after-a-partition-are-silent.md) | a developer |
 | [A roster of many producers took seconds to check](roster-check-builds-tables.md) | timing |
 | [A roster disowns confirmed blocks with only a warning](roster-disowns-blocks.md) | a tester of the operator's tools |
+| [RT7. A large producer's early block keeps restarted nodes unready](rt7-early-block-keeps-restarted-nodes-unready.md) | a second tester of the fixes to the witnesses |
 | [S2 = C8. A wiped producer signs an old height again although all its neighbours are up](s02-wiped-producer-signs-an-old-height.md) | outside review, and by another way a tester of the core |
 | [S3. A full disk stops a node for good, and it forgets cut-offs](s03-full-disk-is-final.md) | outside review |
 | [S4. One failed read makes an intact block a 404 until a restart](s04-failed-read-is-final.md) | outside review |
@@ -464,29 +499,36 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [S14. One failed write drops a delivery by hash](s14-failed-write-drops-a-rival.md) | outside review |
 | [S15. A repeated `PUT` gets 200 without the copies that it stands for](s15-repeated-put-without-copies.md) | outside review |
 | [S16. If the first start fails at one point, the data directory's name is never synced](s16-directory-name-is-never-synced.md) | outside review |
+| [SD1. After a power loss a producer stays `busy`, although a quorum is up](sd1-power-loss-keeps-a-producer-busy.md) | the outside tester of disks |
 | [SD10. A replaced roster comes back after one failed removal](sd10-replaced-roster-comes-back.md) | the outside tester of disks |
 | [SD2. Read errors at witnesses give a false "ready" and a false 404](sd2-failed-reads-make-a-node-ready.md) | the outside tester of disks |
 | [SD3. One failed read makes a producer prune an accepted block](sd3-failed-read-prunes-a-block.md) | the outside tester of disks |
 | [SD4. A failed read at a start is taken for an answer](sd4-failed-read-at-a-start-decides.md) | the outside tester of disks, and the other sites by reading |
 | [SD5. A signed block whose file is lost excuses the confirmed block at its height](sd5-lost-signed-block-excuses-another.md) | the outside tester of disks |
+| [SD6. The lost file of a rival is not fetched again](sd6-lost-file-of-a-rival-is-never-fetched.md) | the outside tester of disks |
 | [SD7, LD14. Over 1,024 prunings at once turn proven skips into gaps](sd7-many-prunings-make-gaps-of-skips.md) | the outside testers of disks and of leads |
 | [SD8. A producer that cannot read `segments` at a start signs against its beginning](sd8-unread-segments-free-a-signed-height.md) | the outside tester of disks |
 | [SD9. With a remote signer, a 507 uses the height up](sd9-507-uses-up-a-signers-height.md) | the outside tester of disk faults |
 | [A hostile sentry, or a producer that shares one, can crowd out a hidden producer's polls](sentries-crowd-out-polls.md) | a developer, from a tester's lead |
 | [The simplex chain takes an unreadable `progress` file for genesis](simplex-takes-unreadable-progress-for-genesis.md) | a tester of the clients and connectors |
 | [The simplex example votes before its store has the block](simplex-votes-before-it-syncs.md) | a tester |
+| [Two small leads: a dry run that passes, and offload that stays on](small-leads-of-the-clients.md) | outside testers, by reading |
 | [Many small producers can erase the nodes that have no host](small-producers-lead-relays.md) | reading, once the witnesses had stakes |
 | [A sole witness proves a skip over a height that it has closed](sole-witness-proves-a-closed-skip.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
 | [A producer that is the only witness stays busy](sole-witness-stays-busy.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
+| [SR1. A start's objection ends without consent](sr1-objection-ends-without-consent.md) | a tester of the fixes to the store and rosters |
 | [SR2. After a cured leap, a restart unguards accepted blocks](sr2-cured-leap-unguards-accepted-blocks.md) | a tester of the fixes to the store and rosters |
 | [SR3. A restart deletes an accepted block without consent](sr3-restart-deletes-an-accepted-block.md) | a tester of the fixes to the store and rosters |
 | [SR4. An unreadable hint stops a start](sr4-unreadable-hint-stops-a-start.md) | a tester of the fixes to the store and rosters |
 | [SR6. An upgrade puts a retired producer back in office](sr6-upgrade-revives-a-retired-producer.md) | a tester of the fixes to the store and rosters |
 | [SR7. A shorter window deletes abandoned blocks](sr7-shorter-window-deletes-abandoned-blocks.md) | a tester of the fixes to the store and rosters |
+| [ST1. A long backlog of unconfirmed blocks hangs its producer](st1-backlog-hangs-the-producer.md) | the outside tester of stress |
+| [ST2. A returning follower loses blocks that its pins hold](st2-returning-follower-loses-blocks.md) | the outside tester of stress and catch-up |
 | [ST3. Abandoned requests by hash stall a node, and hide its blocks](st3-abandoned-searches-stall-a-node.md) | the outside tester of stress and catch-up |
 | [ST4. A clock that is set back hides far blocks](st4-clock-step-hides-a-far-block.md) | the outside tester of stress and catch-up |
 | [ST5. A block that only a follower holds is denied](st5-block-at-a-follower-is-denied.md) | the outside tester of stress and catch-up |
 | [A sentry that is out of touch hides a larger roster from its producer](stale-sentry-outvotes-a-fresh-one.md) | a tester of the core |
+| [Stalled calls and unread answers take a node past 1 GiB](stalled-calls-fill-memory.md) | a test that misuses every route |
 | [A pin that was paused makes its follower deny a confirmed block](stalled-pin-answers-as-of-earlier.md) | a tester of the core |
 | [Four stalled uploads make every other `PUT` `busy`](stalled-uploads-take-all-room.md) | a tester |
 | [With two witnesses, a producer and its standby both get a 201 at one height](standby-and-producer-share-two-witnesses.md) | a tester of the operator's changes |
@@ -510,6 +552,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [T14. One edit of the roster swaps the whole jury](t14-one-edit-swaps-the-jury.md) | a tester of the core |
 | [T15. A node with an old roster takes a minority for a quorum](t15-old-roster-makes-a-minority-enough.md) | a tester of the core |
 | [T16. A sole producer that reloads late reports no gap for a new producer's blocks](t16-late-reload-hides-a-gap.md) | a tester of the core |
+| [T17. With two producers, a node that is far behind never learns the position](t17-node-never-learns-the-position.md) | a tester of the core |
 | [T18. A header that its producer has forgotten hides the gap of confirmed blocks](t18-forgotten-header-hides-blocks.md) | a tester of the core |
 | [T19. After all nodes restart, one is ready without a confirmed block](t19-ready-after-the-position-falls-back.md) | a tester of the core |
 | [T20. Two producers both get a 201 once the first has lost its disk](t20-producers-disk-counts-towards-the-jury.md) | a tester of the core |
@@ -521,6 +564,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [TK1. A repeated `publish` takes a second height after the producer has lost its disk](tk1-repeated-publish-after-a-lost-disk.md) | a tester of the fixes to the clients |
 | [TK2. `client.py --config` does not find the node's own token](tk2-python-settings-miss-the-token.md) | a tester of the fixes to the clients |
 | [TK3. A listener whose proof has failed is still believed](tk3-failed-proof-is-believed.md) | a tester of the fixes to the clients |
+| [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 | [TK4. A node that shares the token vouches for a relay](tk4-sibling-vouches-for-a-relay.md) | a tester of the fixes to the clients |
 | [TK5. A full API stops `rhizome publish`](tk5-full-api-stops-publish.md) | a tester of the fixes to the clients |
 | [TK6. On stock Python, `client.py follow` misses blocks of a fast chain](tk6-python-follower-is-too-slow.md) | a tester of the fixes to the clients |
@@ -560,10 +604,13 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [U38. Beside one lying neighbour, heights outside the chain say `fetching`](u38-liar-keeps-a-height-fetching.md) | a tester of the clients |
 | [A change is made in spite of an unknown option](unknown-options-are-ignored.md) | the outside tester of other projects' faults |
 | [The documents do not say that an unread stream is closed](unread-stream-is-closed-unsaid.md) | a developer |
+| [An unreadable file `skips` stops the start](unreadable-skips-stop-the-start.md) | an audit of the promises |
+| [A block that never reached the log is answered with `in_doubt`](unsigned-block-is-in-doubt.md) | `nodes_whose_logs_are_replaced_by_copies_confirm_nothing`, which failed once in seven runs |
 | [Unused rounds fire `RhizomeGap` for ever](unused-rounds-fire-the-alert.md) | a tester of real hosts' faults |
 | [V1. After `cancel`, one lost packet keeps the block coming](v01-cancelled-block-keeps-coming.md) | a tester of the promises |
 | [V3. Beside one lying neighbour, a height that was skipped says `fetching` until it is pruned](v03-liar-keeps-a-height-fetching.md) | a tester of the promises |
 | [V4. A chain that begins above height 1 reports a gap below its first block](v04-gap-below-the-first-block.md) | a tester of the promises |
+| [V5. On a fast chain, a node that was away for less than the window loses blocks](v05-fast-chain-outruns-catch-up.md) | a tester of the promises |
 | [`RHIZOME_API` beats a client's `--config`](variable-beats-a-clients-config.md) | a developer |
 | [W1 = W3, W5. The first rules for witnesses let a new key confirm a height again, and left confirmed blocks unconfirmed](w01-quorums-of-two-keys-need-not-meet.md) | a tester of the witnesses |
 | [W2. A new key signs the old one's heights if those are sparse](w02-history-covers-only-eight-runs.md) | a tester of the witnesses |
@@ -572,6 +619,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [`rhizome watch` skips blocks if its stream breaks before the first event](watch-skips-blocks-before-its-first-event.md) | a tester of the clients and connectors |
 | [With a wide horizon, a node that has missed 300 blocks deadlocks with its host](wide-horizon-deadlocks-with-a-host.md) | a tester |
 | [A witness that moved on alone was never ready again](witness-moves-to-an-abandoned-epoch.md) | a simulated change of stake that was undone within 30 ms |
+| [WT1. Backups that are restored one by one give a height two confirmed blocks](wt1-restored-witnesses-vouch-for-the-loser.md) | a tester of the fixes to the witnesses |
 | [WT2 = WT4. A block that only its producer has passes for a confirmed one](wt2-stray-block-is-inherited.md) | a tester of the fixes to the witnesses |
 | [WT3. A block beyond the horizon keeps a restarted witness out of office](wt3-early-block-stops-a-returning-witness.md) | a tester of the fixes to the witnesses |
 | [X4. After a common power loss an empty node catches up on nothing](x04-power-loss-forgets-the-position.md) | a tester of the watermark |
@@ -590,6 +638,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [Z12. The first block of a chain that begins above 2^20 is a leap](z12-first-block-of-a-high-chain-is-a-leap.md) | the outside tester of the operator's tools |
 | [Z2 = LD6. A few upgraded nodes confirm and deny blocks beside 0.3.0](z2-upgraded-minority-founds-an-epoch.md) | the outside tester of the operator's tools, and the outside tester of the leads |
 | [Z3. A restart with a lower `retain_blocks` prunes accepted blocks](z3-shorter-window-prunes-unconfirmed-blocks.md) | the outside tester of the operator's tools |
+| [Z4. A disowned block still uses up the heights that it skipped](z4-disowned-block-keeps-the-heights-below-it.md) | the outside tester of the operator's tools |
 | [Z5. The main metric leaves the latest blocks out](z5-missed-blocks-are-not-counted-as-late.md) | the outside tester of the operator's tools |
 | [Z6. `--config` of a leaver reloads, reports on and publishes at another node](z6-config-flag-finds-another-node.md) | the outside tester of the operator's tools |
 | [Z7. `reload --dry-run` reloads a node of 0.3.0](z7-dry-run-reloads-an-old-node.md) | the outside tester of the operator's tools |
