@@ -504,3 +504,23 @@ fn one_pin_serves_a_returning_follower_faster_than_it_prunes() {
         assert_eq!(net.undelivered(4, 1..=2000), 0, "blocks of {size} bytes were lost");
     }
 }
+
+/// How many blocks a far follower with one pin loses, if it is away for 125 of a chain that has 18 a second.
+fn lost_behind_one_far_pin(loss: f64, seed: u64) -> usize {
+    let mut net = Net::new(5, roster(members(4, 1), TURNS)).with_seed(seed);
+    crate::pins::link(&mut net, 4, 1);
+    net.nodes[4].delay_ms = 140;
+    net.start_all();
+    net.stop(4);
+    chain(&mut net, 1..=125, 55, &[]);
+    net.loss = loss;
+    net.start(4);
+    chain(&mut net, 126..=350, 55, &[]);
+    net.run(10_000);
+    net.undelivered(4, 1..=350)
+}
+
+#[test]
+fn a_far_follower_with_one_pin_loses_nothing_of_a_fast_chain() {
+    assert_eq!(Vec::from_iter((1..=10).map(|seed| lost_behind_one_far_pin(0.2, seed))), [0; 10]);
+}
