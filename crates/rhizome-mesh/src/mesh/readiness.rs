@@ -191,7 +191,9 @@ impl<B: Backend> Mesh<B> {
     fn is_outrun(&self) -> bool {
         let (half, mut heights) =
             (self.table.retain() / 2, self.table.newest_first().map(|entry| entry.height()));
-        heights.next().is_some_and(|newest| self.inventories.are_most_ahead(newest, half))
+        // Half a window of a fast chain passes before a returning node has heard the witnesses.
+        let lead = half + retention::most_lingering(&self.table);
+        heights.next().is_some_and(|newest| self.inventories.are_most_ahead(newest, lead))
             || heights.nth(half).is_some_and(|recent| self.is_pruned_by_most(recent))
     }
 
