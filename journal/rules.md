@@ -137,7 +137,7 @@ A block of 8 MiB has about 205 source generations.
 | H1 | A node looks in its store, and then asks its neighbours every 100 ms. From 200 ms its query is signed and flooded. Queries pause only while a live block or verified generations are on course, and the last piece is under 200 ms old. It gives up after 5 s. It says *not found* only if it was ready throughout, was never paused for 1 s or without word from all neighbours, half of the members among them passed its query on for the second time at least 2 s before, and nothing was offered. | `by-hash`; [by-hash] |
 | H2 | A member may flood 16 queries at once and then 4 a second. It keeps to that itself, and pays again every 1.5 s: the second time while it has two left, and then while it has over half. A query that is 5 s old by its signer's clock goes nowhere. | [weak-evidence] |
 | H3 | Offers return along the query's path, for up to 16 hops. The asker pulls from all holders, or else from the nearest offer, with headers that the roster admits first, and from every neighbour that wants the block for its own host. Each member begins at another generation. Every 800 ms that it is behind a schedule of 800 ms + 2 s, the asker adds one more offer, or all if nothing is coming (after 450 ms if it has only silent holders), unless the block waits (R14) behind others that are streaming. For its first second it gives way to live blocks. | `by-hash`; [by-hash] |
-| H4 | A relay pulls only while it is pulled from, with 600 ms of grace and for 6 s at most. It does so for 1 block of each neighbour, or 2 while it relays fewer than 8, and keeps them only in memory. It opens 16 transfers a second for each pair of asker and offerer, and closes an unfinished one 1.5 s after the last request. Of the transfers under headers that are no longer offered, a search keeps the most complete. A neighbour has 256 manifests of blocks that are not listed checked at once, then 200 a second, besides those that pieces pay for. | a query moves no block; [by-hash] |
+| H4 | A relay pulls only while it is pulled from, with 600 ms of grace, until the block has got no farther for 6 s. It does so for 1 block of each neighbour, or 2 while it relays fewer than 8, and keeps them only in memory. It opens 16 transfers a second for each pair of asker and offerer, and closes an unfinished one 1.5 s after the last request. Of the transfers under headers that are no longer offered, a search keeps the most complete. A neighbour has 256 manifests of blocks that are not listed checked at once, then 200 a second, besides those that pieces pay for. | a query moves no block; [by-hash] |
 | H5 | The host's searches take turns, for 32 MiB at once, each counted as 2 MiB at least. After 250 ms a search counts only if it has an offer, and after 1 s only while some sought block is streaming too. Each that has had no offer by then lets one more ask, and the newest ask first. One that is asked for again keeps its place, unless it had its turn and nothing came. | `by-hash` |
 
 ## C. Rates

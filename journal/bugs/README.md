@@ -27,7 +27,6 @@ These are the open and partly fixed bugs, worst first.
 | In a roster of three, [twins can both get a 201](kf1-twins-after-a-word.md) if a copy of the current disk gets the word during a partition. | Stop the first process before you give the word. |
 | After an upgrade node by node, [the producer can refuse new heights with 409](kf2-409-after-a-slow-upgrade.md). | Restart it, or upgrade it last. |
 | [The word gets 204 before it is synced](kf3-word-is-not-synced.md), so a restart can forget it. | Give it again after a restart. |
-| An archived block can get a 404 [just after its archive's restart](kb2-returned-archive-is-not-asked.md), [behind a pin with an empty disk](kb4-new-pin-hides-its-followers-archive.md), or [if the archive's node has lost the file or its disk](kb5-connected-archive-is-not-asked.md). | Look in the archive itself. |
 | Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
 | [A client that is given only an address believes whoever listens there](tk3b-client-without-a-token-believes-a-stranger.md), even its 201. | Give clients `--config` or the token's file. |
 | [A producer that is restored from an image of a running node](image-of-a-running-producer-signs-again.md) can sign an unconfirmed height again. | Give it `PUT /v1/highest-signed` after every restore, or use a remote signer. |
@@ -51,7 +50,6 @@ These are the open and partly fixed bugs, worst first.
 
 | What you see | What to do |
 |---|---|
-| `by-hash`: [a block never comes through a relay](cl1-slow-block-never-comes-through-a-relay.md) whose line needs over 6.6 s for it. | Ask at that relay, or pin a node that holds the block. |
 | On a line of several Gbit/s, [a node with too little CPU for the load](fast-line-outruns-a-slow-node.md) may lack a block until the load ends, or until the window has passed it. | Give it four cores, and raise `retain_blocks`. |
 | Behind a single sentry, [8 MiB blocks can be late](lone-sentry-falls-behind.md), mostly if they come more often than every 2 s. | Give a hidden producer more sentries. |
 | A hidden member [gets a block late if all its sentries restart within 1.5 s](restarted-sentry-is-noticed-late.md). | Restart them 2 s apart. |
@@ -75,7 +73,6 @@ These are the open and partly fixed bugs, worst first.
 
 | What you see | What to do |
 |---|---|
-| A near hostile member [can keep a block that is fetched by hash from being delivered](co6-false-offer-keeps-a-block-undelivered.md), and have `/proof` give its own header. The bytes are right. | Keep the answer's bytes, and check who has signed a proof. |
 | A third of the members, even with no stake, [can keep a new network from starting](co10-members-without-stake-stop-a-founding.md). | Found it without them, and admit them later. |
 | `cut-off`: [bad pieces that are never used can go unseen](m11-bad-pieces-go-unseen.md), and [a crash can give a polluter another batch](crash-before-a-ban-is-synced.md). | Nothing. None is used or passed on. |
 | A member beside the producer that sends undecodable pieces, or several that lie about everything, [add about 200 ms to the p99](attackers-cost-over-a-quarter.md). | Nothing. Blocks stay on time. |

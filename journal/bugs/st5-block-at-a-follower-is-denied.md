@@ -12,4 +12,4 @@
 
 **Cost.** A hostile follower can make false offers for pruned heights, as any member could.
 
-**What is left.** A pin with a new disk has pruned nothing, and passes no such offer on until its window is full.
+**Since then.** [KB4](kb4-new-pin-hides-its-followers-archive.md) has removed the limit to pruned heights.

@@ -13,9 +13,8 @@ use rhizome_multicast::transfers::Transfers;
 use rhizome_multicast::uplink::Uplink;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockHash, Height};
-use rhizome_wire::wire::{Feedback, Frame, Name, Names, NamesRequest, Phase};
+use rhizome_wire::wire::{Feedback, Frame, Name, Names, NamesRequest, Phase, Post};
 
-use crate::epochs::Epochs;
 use crate::limits::Limits;
 use crate::table::{Entry, Role, Table};
 
@@ -42,8 +41,12 @@ pub fn headers<B: Backend>(
 /// Names the blocks that this node has delivered or inherited, highest first.
 /// A node that goes by its pins can ask nobody else, so it also hears of a rival that is all that this node has at a height.
 /// That is not named as held, which would be a vote: any client can have a loser fetched.
-pub fn names(request: &NamesRequest, epochs: &Epochs, table: &Table) -> Option<Names> {
-    let (post, limits) = (epochs.post(), epochs.limits());
+pub fn names(
+    request: &NamesRequest,
+    (post, limits): (Post, &Limits),
+    doubted: impl Iterator<Item = Height>,
+    table: &Table,
+) -> Option<Names> {
     // A survey of skips asks each witness once, and this one will soon have a say.
     if post.phase == Phase::Returning && request.wants_proven && !request.is_second_hand {
         return None;
@@ -79,7 +82,7 @@ pub fn names(request: &NamesRequest, epochs: &Epochs, table: &Table) -> Option<N
         names_at(height, own, limits, table)
     });
     let mut shut = limits.shut(table);
-    shut.extend(epochs.doubted(table).map(|height| height..=height));
+    shut.extend(doubted.map(|height| height..=height));
     let mut page = request.answer((post, table.floor()), shut.highest_first(), names)?;
     request.add_proven(&mut page, table.proven());
     Some(page)

@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering;
 use bytes::{Buf, Bytes};
 use rhizome_mesh::BlockName;
 
-use super::{BLOCKS, Header, ReadError, Store, blocks, rivals, set_aside};
+use super::{BLOCKS, Header, ReadError, Store, blocks, set_aside};
 
 /// Bounds the number of files, however small the blocks are.
 const MAX_BLOCKS: usize = 16_384;
@@ -34,7 +34,7 @@ pub(super) struct Mark {
 
 impl Mark {
     fn file_name(&self) -> String {
-        rivals::file_name(self.name) + ending(self.is_spare)
+        blocks::rival_file_name(self.name) + ending(self.is_spare)
     }
 }
 
@@ -46,7 +46,7 @@ fn ending(is_spare: bool) -> &'static str {
 pub(super) fn marks(files: &[(String, u64)]) -> BTreeMap<u64, Mark> {
     let lengths = BTreeMap::from_iter(files.iter().map(|(file, len)| (file.as_str(), *len)));
     let mark = |file: &str, is_spare| {
-        let name = rivals::parse_file_name(file.strip_suffix(ending(is_spare))?)?;
+        let name = blocks::parse_rival_file_name(file.strip_suffix(ending(is_spare))?)?;
         let bytes = lengths.get(name.height.to_string().as_str()).copied().unwrap_or(0);
         Some((name.height.0, Mark { name, is_spare, bytes }))
     };

@@ -17,6 +17,7 @@ use std::{io, ptr, slice};
 
 use bytes::{Buf, BufMut, Bytes};
 use parking_lot::{Condvar, Mutex};
+use rhizome_mesh::{BlockName, Height};
 
 use super::BLOCKS;
 use super::disk::{Disk, Pending, Writable, Written};
@@ -29,6 +30,17 @@ fn max_file_len(size: usize) -> usize {
 
 pub fn file_name(height: u64) -> String {
     format!("{BLOCKS}/{height}")
+}
+
+/// The file of a block that is stored under its hash.
+pub fn rival_file_name(BlockName { height, hash }: BlockName) -> String {
+    format!("{BLOCKS}/{height}-{hash}")
+}
+
+/// The block that a file of the blocks' directory holds, if it is a rival.
+pub fn parse_rival_file_name(name: &str) -> Option<BlockName> {
+    let (height, hash) = name.split_once('-')?;
+    Some(BlockName { height: Height(height.parse().ok()?), hash: hash.parse().ok()? })
 }
 
 /// A block's file while it is being written. After any error it must be dropped.

@@ -269,8 +269,9 @@ impl Store {
             let _ = self.disk.remove(&format!("{BLOCKS}/{name}"));
         }
         self.disk.sync_dir(BLOCKS)?;
-        let by_hash =
-            files.iter().filter_map(|(name, len)| Some((rivals::parse_file_name(name)?, *len)));
+        let by_hash = files
+            .iter()
+            .filter_map(|(name, len)| Some((blocks::parse_rival_file_name(name)?, *len)));
         let by_hash = BTreeMap::from_iter(by_hash);
         self.rival_files.lock().extend(by_hash.keys());
         found.lost_inherited = {

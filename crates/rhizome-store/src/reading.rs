@@ -13,7 +13,7 @@ use bytes::Bytes;
 use rhizome_mesh::BlockName;
 use tracing::{info, warn};
 
-use super::{BLOCKS, Header, Store, blocks, rivals};
+use super::{BLOCKS, Header, Store, blocks};
 
 /// Why a block cannot be read.
 #[derive(Debug, PartialEq, Eq)]
@@ -87,7 +87,7 @@ impl Store {
                 Some(condition) => {
                     condition == Condition::Sound && lacks(blocks::file_name(header.height))
                 }
-                None => lacks(rivals::file_name(header.name())),
+                None => lacks(blocks::rival_file_name(header.name())),
             }
         };
         stored.iter().filter(has_vanished).map(Header::name).collect()

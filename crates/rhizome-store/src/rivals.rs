@@ -9,21 +9,11 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use rhizome_mesh::{BlockName, Height};
+use rhizome_mesh::BlockName;
 use tracing::warn;
 
 use super::blocks::{self, Draft};
-use super::{BLOCKS, Fact, Header, ReadError, Store};
-
-pub(super) fn file_name(BlockName { height, hash }: BlockName) -> String {
-    format!("{BLOCKS}/{height}-{hash}")
-}
-
-/// The block that a file of the blocks' directory holds, if it is a rival.
-pub(super) fn parse_file_name(name: &str) -> Option<BlockName> {
-    let (height, hash) = name.split_once('-')?;
-    Some(BlockName { height: Height(height.parse().ok()?), hash: hash.parse().ok()? })
-}
+use super::{Fact, Header, ReadError, Store};
 
 impl Store {
     /// Stores a verified block and delivers it, if the ledger [admits](super::Ledger::admits_rival)
@@ -38,7 +28,7 @@ impl Store {
             let (name, mut files) = (header.name(), self.rival_files.lock());
             let is_known = self.ledger().rival(name) == Some(header);
             if is_known && self.read_named(name).is_err() {
-                return self.repair(&file_name(name), header, chunks, manifests);
+                return self.repair(&blocks::rival_file_name(name), header, chunks, manifests);
             }
             if !self.ledger().admits_rival(header) {
                 return Ok(());
@@ -90,10 +80,11 @@ impl Store {
         let name = header.name();
         files.insert(name);
         if self.ledger().by_hash(name).is_some() {
-            self.repair(&file_name(name), header, chunks, manifests)?;
+            self.repair(&blocks::rival_file_name(name), header, chunks, manifests)?;
         } else {
             let _reserve = self.reserve.keep(&*self.disk)?;
-            Draft::create(&self.disk, &file_name(name))?.finish(header, chunks, manifests)?;
+            Draft::create(&self.disk, &blocks::rival_file_name(name))?
+                .finish(header, chunks, manifests)?;
         }
         self.sound_by_hash.lock().insert(name);
         Ok(())
@@ -108,7 +99,7 @@ impl Store {
     pub fn read_named(&self, name: BlockName) -> Result<(Header, Bytes, Vec<Bytes>), ReadError> {
         let by_hash = self.ledger().by_hash(name).cloned();
         if let Some(header) = by_hash {
-            match blocks::read(&*self.disk, &file_name(name), &header) {
+            match blocks::read(&*self.disk, &blocks::rival_file_name(name), &header) {
                 Ok((bytes, manifests)) => {
                     self.sound_by_hash.lock().insert(name);
                     return Ok((header, bytes, manifests));
@@ -138,7 +129,7 @@ impl Store {
         let Some(mut files) = self.rival_files.try_lock().filter(is_certain) else { return };
         for name in files.extract_if(.., |&name| self.ledger().by_hash(name).is_none()) {
             self.sound_by_hash.lock().remove(&name);
-            if let Err(error) = self.disk.remove(&file_name(name)) {
+            if let Err(error) = self.disk.remove(&blocks::rival_file_name(name)) {
                 warn!(height = name.height.0, %error, "cannot remove a block file");
             }
         }

@@ -12,7 +12,7 @@ use bytes::{Buf, BufMut, Bytes};
 use rhizome_mesh::BlockName;
 
 use super::lookup::Lookup;
-use super::{Header, ReadError, Store, rivals};
+use super::{Header, ReadError, Store, blocks};
 
 pub(super) const PLACES: usize = 16;
 /// How a file's name ends if most witnesses have stored its block, and otherwise.
@@ -29,7 +29,7 @@ impl Store {
             return self.read_abandoned(mark);
         }
         for ending in [UNCONFIRMED, SPREAD] {
-            let file = self.disk.read(&(rivals::file_name(name) + ending), u32::MAX as usize);
+            let file = self.disk.read(&(blocks::rival_file_name(name) + ending), u32::MAX as usize);
             match Lookup::from(file).parse(|file| parse(name, file.into())) {
                 Lookup::Found(block) => return Ok(block),
                 Lookup::Absent => {}

@@ -522,9 +522,7 @@ fn a_stored_block_that_is_cancelled_and_then_fetched_is_offered_and_confirmed_ag
 }
 
 /// Node 4 is nearest, and only its own roster makes it a producer.
-/// Open: see `journal/bugs/co6-false-offer-keeps-a-block-undelivered.md`.
 #[test]
-#[should_panic = "the fetched block is not delivered"]
 fn a_cancelled_block_is_delivered_by_hash_although_a_liar_offers_it_under_another_header() {
     let mut all = members(5, 1);
     all[4].stake = 0;
@@ -549,9 +547,7 @@ fn a_cancelled_block_is_delivered_by_hash_although_a_liar_offers_it_under_anothe
     assert_eq!(net.undelivered(3, [1]), 0, "the fetched block is not delivered");
 }
 
-/// Open: see `journal/bugs/cl1-slow-block-never-comes-through-a-relay.md`.
 #[test]
-#[should_panic = "the block never comes"]
 fn a_far_block_comes_through_a_pin_whose_line_needs_many_seconds_for_it() {
     let fetches = |asker: usize| {
         let mut net = Net::new(5, roster(members(4, 1), Schedule::Any));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rhizome_mesh::{BlockHash, BlockName, MemberAddress, NoBlock, Schedule};
+use rhizome_mesh::{BlockHash, BlockName, Height, MemberAddress, NoBlock, Schedule};
 
 use crate::chain;
 use crate::net::{Net, members, pin, roster};
@@ -90,6 +90,50 @@ fn an_archive_that_has_timed_out_is_not_denied_to_a_later_asker() {
         net.run(700);
         assert_eq!(answers(&mut net, asker, 1..=1, |_| {}), [Err(NoBlock::Unknown)], "at {asker}");
     }
+}
+
+#[test]
+fn an_archive_that_has_returned_is_asked_again_although_its_node_still_seeks_the_block() {
+    for asker in [1, 3, FOLLOWER] {
+        let mut net = with_a_holder(true);
+        let (now, name) = (net.now, net.signed[0].name());
+        let archive = std::mem::take(&mut net.nodes[HOLDER].disk.archive);
+        net.mesh(HOLDER).fetch(now, name);
+        net.run(700);
+        net.nodes[HOLDER].disk.archive = archive;
+        assert_eq!(answers(&mut net, asker, 1..=1, |_| {}), [Ok(())], "at {asker}");
+    }
+}
+
+/// Node 1 returns with an empty disk and a long window, so it has pruned nothing.
+fn with_a_new_disk_at_the_holders_pin(is_member: bool) -> Net {
+    let mut net = with_a_holder(is_member);
+    net.wipe(1);
+    net.nodes[1].config.retain_blocks = 128;
+    net.start(1);
+    net.run(15_000);
+    net
+}
+
+#[test]
+fn a_pin_with_a_new_disk_relays_its_followers_block_and_does_not_deliver_it() {
+    let mut net = with_a_new_disk_at_the_holders_pin(false);
+    for (height, asker) in [(1, 3), (2, FOLLOWER)] {
+        assert_eq!(answers(&mut net, asker, height..=height, |_| {}), [Ok(())]);
+    }
+    net.run(5000);
+    assert_eq!(net.undelivered(1, [1, 2]), 2);
+    assert!([1, 2].iter().all(|&height| net.mesh(1).header(Height(height)).is_none()));
+}
+
+#[test]
+fn a_pin_with_a_new_disk_says_that_the_holder_is_out() {
+    let answers = answers(&mut with_a_new_disk_at_the_holders_pin(true), 3, 1..=1, |net| {
+        net.nodes[HOLDER].side = 1;
+        net.run(4900);
+        net.nodes[HOLDER].side = 0;
+    });
+    assert_ne!(answers, [Err(NoBlock::NotFound)]);
 }
 
 #[test]

@@ -48,25 +48,41 @@ impl<B: Backend> Mesh<B> {
         self.searches.abandon(now, name);
     }
 
-    /// Like [`handle_loaded`](Mesh::handle_loaded), for a block from an archive, which the host may never have delivered.
-    /// It goes the way of one that has come from a neighbour.
-    pub fn handle_archived(&mut self, now: Time, block: Block) {
-        let (name, asker) = (block.name(), self.searches.reader(block.name()));
-        if name.height <= self.table.floor() || self.table.held(name).is_some() {
-            return self.handle_loaded(now, name, Some(block));
-        }
-        if block.is_whole() && self.searches.contains(name) {
-            self.table.load(now, block, asker, &mut self.multicast);
+    /// The disk's answer to an [`Event::Load`] for a block that it cannot supply, where the host may yet have that block.
+    /// The load lasts until [`handle_archived`](Mesh::handle_archived) or [`handle_unanswered`](Mesh::handle_unanswered).
+    pub fn handle_unread(&mut self, now: Time, name: BlockName) {
+        self.table.check_held(now, name, None, &mut self.multicast);
+        self.producer.handle_loaded(name);
+        self.search(now, name);
+    }
+
+    /// An archive's answer to an [`Event::Load`]. The host may never have delivered the block, so it goes the way of one
+    /// that has come from a neighbour.
+    pub fn handle_archived(&mut self, now: Time, name: BlockName, block: Option<Block>) {
+        if let Some(block) = block.filter(|block| block.name() == name && block.is_whole()) {
+            if name.height <= self.table.floor() || self.table.held(name) == Some(&block.header) {
+                return self.handle_loaded(now, name, Some(block));
+            }
+            let is_wanted = self.table.wants(&block.header);
+            let is_arriving = (self.multicast.transfers.named(name))
+                .any(|transfer| transfer.has_holder() || transfer.block().is_live(now));
+            if is_wanted && !is_arriving {
+                self.table.close_listed(now, name.height, &mut self.multicast);
+            }
+            if is_wanted || self.searches.contains(name) {
+                self.table.load(now, block, self.searches.reader(name), &mut self.multicast);
+            }
         }
         self.loads.end(name);
         self.searches.handle_loaded(now, name, None);
         self.search(now, name);
     }
 
-    /// Ends an [`Event::Load`] that an archive has not answered in time. It may hold the block, so nobody denies that.
+    /// Ends an [`Event::Load`] whose read has failed, or that an archive has not answered in time. The host may hold the
+    /// block, so nobody denies that.
     pub fn handle_unanswered(&mut self, now: Time, name: BlockName) {
         self.searches.give_up_lookup(name);
-        self.handle_loaded(now, name, None);
+        self.handle_archived(now, name, None);
     }
 
     /// Shows the gate the header of a block that the host has by hash, as a neighbour would, unless its

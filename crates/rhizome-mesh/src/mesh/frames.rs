@@ -113,7 +113,9 @@ impl<B: Backend> Mesh<B> {
             Frame::Canvass(canvass) => self.handle_canvass(now, from, &canvass),
             Frame::Tallies(tallies) => self.handle_tallies(now, peer, tallies),
             Frame::NamesRequest(request) => {
-                if let Some(names) = answers::names(&request, &self.epochs, &self.table) {
+                let (epochs, table) = (&self.epochs, &self.table);
+                let seat = (epochs.post(), epochs.limits());
+                if let Some(names) = answers::names(&request, seat, epochs.doubted(table), table) {
                     self.multicast.answer(now, from, &Frame::Names(names));
                 }
             }
@@ -157,7 +159,6 @@ impl<B: Backend> Mesh<B> {
             || self.searches.heeds_follower(
                 now,
                 (slot, &frame),
-                self.table.floor(),
                 &self.multicast.transfers,
                 neighbours,
             );

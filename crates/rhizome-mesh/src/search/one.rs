@@ -24,7 +24,8 @@ const REPEATS: u8 = 3;
 const MAX_HOPS: u8 = 16;
 /// How long a node goes on pulling a block for its neighbours after their last feedback on it.
 const RELAY_FOR: Duration = Duration::from_millis(600);
-/// Once a search is this old, feedback no longer prolongs the pulling for neighbours.
+/// Once a block has got no farther for this long, feedback no longer prolongs the pulling for neighbours. Relays that
+/// pull from each other would otherwise never stop.
 const LONGEST_RELAY: Duration = Duration::from_secs(6);
 /// A node that pulls for a neighbour uses at most this many neighbours that lack the block too. It
 /// is small because each of those does the same.
@@ -39,6 +40,10 @@ const DONE_WITHIN: Duration = Duration::from_secs(2);
 /// A store that has not answered by then may yet have the block. The askers must hear that before the nodes on the
 /// way forget the query.
 const LOOKS_WITHIN: Duration = Duration::from_secs(1);
+
+/// How long this node waits for a block under a header that its roster admits, before it takes a foreign one. The wait
+/// must end, since a hostile producer can sign a header for any hash.
+const ADMITTED_WITHIN: Duration = Duration::from_millis(2500);
 
 /// How good an offer is. The least is the best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,6 +69,7 @@ pub(super) struct Pull {
     pub from: SlotSet,
     /// The neighbour that has offered the header.
     pub offerer: Slot,
+    pub hops: u8,
 }
 
 /// Whether the host's store has been asked, and for which neighbour if not for the host.
@@ -78,7 +84,10 @@ enum Lookup {
 }
 
 pub(super) struct Search {
-    began: Time,
+    /// The most generations that a transfer of the block has had complete.
+    farthest: usize,
+    /// When `farthest` last rose, or the search began.
+    advanced_at: Time,
     used_at: Time,
     /// When the host last waited for the block, or a neighbour last requested it.
     wanted_at: Option<Time>,
@@ -87,6 +96,8 @@ pub(super) struct Search {
     /// The place in line of the host's last wait, if the next may have it too.
     kept_place: Option<Time>,
     lookup: Lookup,
+    /// When the store was last asked.
+    looked_at: Time,
     /// When this node last knew whether it has the block, or the search began.
     sure_at: Time,
     doubt: Doubt,
@@ -123,12 +134,14 @@ pub(super) struct Search {
 impl Search {
     pub fn new(now: Time) -> Search {
         Search {
-            began: now,
+            farthest: 0,
+            advanced_at: now,
             used_at: now,
             wanted_at: None,
             own: None,
             kept_place: None,
             lookup: Lookup::NotYet,
+            looked_at: now,
             sure_at: now,
             doubt: Doubt::default(),
             held: None,
@@ -229,6 +242,13 @@ impl Search {
         wait.is_for_host()
     }
 
+    /// Whether this node has no use for the block under a foreign header yet, because an admitted one `is_listed` or on offer.
+    pub fn awaits_admitted(&self, now: Time, is_listed: bool) -> bool {
+        let is_early = |wait: &Wait| now - wait.since().min(wait.place()) < ADMITTED_WITHIN;
+        self.own.as_ref().is_some_and(is_early)
+            && (is_listed || self.best().is_some_and(|best| !best.rank.is_foreign))
+    }
+
     /// The greatest length that an offer gives for the block.
     pub fn offered_len(&self) -> Option<usize> {
         self.offers.values().map(|offer| offer.header.block_len()).max()
@@ -241,13 +261,19 @@ impl Search {
 
     // ---- This node's own copy ----
 
-    pub fn needs_lookup(&self) -> bool {
-        self.lookup == Lookup::NotYet && self.held.is_none()
+    pub fn needs_lookup(&self, now: Time) -> bool {
+        (self.lookup == Lookup::NotYet || self.has_lapsed(now)) && self.held.is_none()
+    }
+
+    /// Whether the last lookup is too old to answer a query. A search can last for ever, and an archive may have returned.
+    fn has_lapsed(&self, now: Time) -> bool {
+        matches!(self.lookup, Lookup::Done | Lookup::Unanswered) && now - self.looked_at >= KEPT_FOR
     }
 
     /// Whether the store is to be asked now.
-    pub fn begin_lookup(&mut self) -> bool {
+    pub fn begin_lookup(&mut self, now: Time) -> bool {
         let Lookup::Due(asker) = self.lookup else { return false };
+        self.looked_at = now;
         let is_needed = self.held.is_none() || asker.is_none() && self.own.is_some();
         self.lookup = if is_needed { Lookup::Running(asker) } else { Lookup::NotYet };
         is_needed
@@ -308,6 +334,8 @@ impl Search {
         self.unanswered.insert(slot);
         if may_look {
             self.lookup = Lookup::Due(Some(slot));
+        } else if self.has_lapsed(now) {
+            self.lookup = Lookup::NotYet;
         }
         if flood.is_some() {
             (self.flood, self.queries_left, self.used_at) = (flood, REPEATS, now);
@@ -359,11 +387,11 @@ impl Search {
     }
 
     /// Tells the askers if this node's store has not answered, or if a neighbour may have missed the query for a block
-    /// that `is_pruned` here. For newer blocks the witnesses answer.
+    /// that `is_old`, and so below this node's window. For newer blocks the witnesses answer.
     pub fn send_doubts(
         &mut self,
         now: Time,
-        (name, is_pruned): (BlockName, bool),
+        (name, is_old): (BlockName, bool),
         neighbours: &Neighbours,
         uplink: &mut Uplink,
     ) {
@@ -371,7 +399,7 @@ impl Search {
             self.sure_at = now;
         }
         let is_any_silent = || neighbours.iter().any(|(_, neighbour)| neighbour.is_silent(now));
-        if now - self.sure_at >= LOOKS_WITHIN || is_pruned && self.is_flooded() && is_any_silent() {
+        if now - self.sure_at >= LOOKS_WITHIN || is_old && self.is_flooded() && is_any_silent() {
             self.handle_doubt(now);
         }
         if !self.doubt.poll(now) || self.is_held() || self.best().is_some() {
@@ -474,8 +502,14 @@ impl Search {
 
     // ---- Pulling ----
 
+    pub fn record_progress(&mut self, now: Time, generations: usize) {
+        if generations > self.farthest {
+            (self.farthest, self.advanced_at) = (generations, now);
+        }
+    }
+
     pub fn record_request(&mut self, now: Time, slot: Slot) {
-        if now - self.began < LONGEST_RELAY {
+        if now - self.advanced_at < LONGEST_RELAY {
             self.requested = Some((self.relaying_for(now).unwrap_or(slot), now));
             (self.used_at, self.wanted_at) = (now, Some(now));
         }
@@ -532,7 +566,7 @@ impl Search {
         let pull = |(slot, offer): (Slot, &Offer)| {
             let from = self.seekers.iter().chain([slot]).collect();
             let (header, generators) = (offer.header.clone(), offer.generators.clone()?);
-            Some(Pull { header, generators, from, offerer: slot })
+            Some(Pull { header, generators, from, offerer: slot, hops: offer.rank.hops })
         };
         let pulls = chosen.filter_map(pull).collect();
         self.pulling_since = self.pulling_since.or(self.widened_at);

@@ -276,16 +276,10 @@ fn a_fresh_query_that_is_replayed_at_once_costs_its_signer_one_flood() {
 fn a_followers_offer_is_read_only_for_a_block_that_members_have_kept_the_host_waiting_for() {
     let (mut node, [sought, relayed]) = (Node::new(), [1, 2].map(|height| header(height, 1000)));
     node.searches.begin(at(0), sought.name(), &node.multicast.transfers);
-    node.hear(0, node.flooded(peer(5), relayed.name()));
+    node.hear(0, Query { name: relayed.name(), flood: None });
     let is_read = |ms, header: &SignedHeader, neighbours| {
         let offer = Frame::Offer { hops: 0, header: header.as_bytes() };
-        node.searches.heeds_follower(
-            at(ms),
-            (3, &offer),
-            Height::ZERO,
-            &node.multicast.transfers,
-            neighbours,
-        )
+        node.searches.heeds_follower(at(ms), (3, &offer), &node.multicast.transfers, neighbours)
     };
     let (members, none) = (&node.multicast.around.neighbours, &Neighbours::default());
     assert_eq!([1999, 2000].map(|ms| is_read(ms, &sought, members)), [false, true]);
@@ -293,20 +287,20 @@ fn a_followers_offer_is_read_only_for_a_block_that_members_have_kept_the_host_wa
 }
 
 #[test]
-fn a_followers_offer_is_read_only_up_to_the_floor_for_another_nodes_flood() {
-    let (mut node, headers) = (Node::new(), [1, 2, 3, 4, 5].map(|height| header(height, 1000)));
-    let [sought, unsigned, _unasked, at_floor, above] = headers.each_ref().map(SignedHeader::name);
+fn a_followers_offer_is_read_at_once_only_for_another_nodes_flood() {
+    let (mut node, headers) = (Node::new(), [1, 2, 3, 4].map(|height| header(height, 1000)));
+    let [sought, unsigned, _unasked, flooded] = headers.each_ref().map(SignedHeader::name);
     node.searches.begin(at(0), sought, &node.multicast.transfers);
     node.hear(0, Query { name: unsigned, flood: None });
-    for name in [sought, at_floor, above] {
+    for name in [sought, flooded] {
         node.hear(0, node.flooded(peer(5), name));
     }
     let Multicast { transfers, around, .. } = &node.multicast;
     let read = headers.map(|header| {
         let offer = (3, &Frame::Offer { hops: 0, header: header.as_bytes() });
-        node.searches.heeds_follower(at(0), offer, at_floor.height, transfers, &around.neighbours)
+        node.searches.heeds_follower(at(0), offer, transfers, &around.neighbours)
     });
-    assert_eq!(read, [false, false, false, true, false]);
+    assert_eq!(read, [false, false, false, true]);
 }
 
 #[test]

@@ -13,13 +13,12 @@ use rhizome_multicast::config::SPREADING_BLOCKS;
 use rhizome_multicast::event::Block;
 use rhizome_wire::names::{BlockName, Height};
 
-use super::{Table, retention};
+use super::Table;
+use super::retention::{self, LINGERING_BLOCKS, LINGERING_BYTES};
 use crate::inventories::Inventories;
 
-pub(super) const MAX_BLOCKS: usize = 256;
-pub(super) const MAX_BYTES: usize = 32 << 20;
-/// So many of those bytes may be of blocks that are still on the disk.
-const MAX_BYTES_AHEAD: usize = MAX_BYTES / 8;
+/// So many lingering bytes may be of blocks that are still on the disk.
+const MAX_BYTES_AHEAD: usize = LINGERING_BYTES / 8;
 /// How long a block lingers that no neighbour is known to lack.
 const LINGER_FOR: Duration = Duration::from_secs(10);
 /// A chain with this interval between its blocks leaves a returning node time enough.
@@ -67,7 +66,7 @@ impl Table {
                 && block.header.fields().fits(&self.roster)
         });
         let mut bytes: usize = blocks.values().map(|(block, _)| block.header.block_len()).sum();
-        while (bytes > MAX_BYTES || blocks.len() > MAX_BLOCKS + SPREADING_BLOCKS)
+        while (bytes > LINGERING_BYTES || blocks.len() > LINGERING_BLOCKS + SPREADING_BLOCKS)
             && let Some((_, (oldest, _))) = blocks.pop_first()
         {
             bytes -= oldest.header.block_len();

@@ -3,7 +3,8 @@
 use bytes::{Buf, BufMut};
 use rhizome_mesh::{Backend, Config, PublicKey};
 
-use super::wire::{Nonce, take};
+/// Drawn at each start, so that no answer from before it counts.
+pub type Nonce = [u8; 16];
 
 /// A number, and the nonce of the process that chose it. The default, with number 0, is that of a key that never started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,4 +70,8 @@ impl SignedClaim {
             claim.put(out);
         }
     }
+}
+
+pub fn take<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
+    rest.split_off(..N)?.try_into().ok()
 }

@@ -13,8 +13,7 @@ use bytes::Bytes;
 use rhizome_mesh::time::SAVE_EVERY;
 use rhizome_mesh::{Backend, Config, Message, PublicKey, Roster, Time};
 
-use super::claim::SignedClaim;
-use super::wire::Nonce;
+use super::claim::{Nonce, SignedClaim};
 use crate::store::MAX_CLAIMS_LEN;
 
 /// At this many claims, those of former members are dropped.

@@ -34,14 +34,14 @@ use rhizome_mesh::wire::Digest;
 use rhizome_mesh::{Backend, BlockName, Config, Height, Member, Mesh, Message, PublicKey, Time};
 
 use self::askers::Askers;
-use self::claim::SignedClaim;
+use self::claim::{Nonce, SignedClaim};
 use self::claims::Claims;
 use self::pages::Pages;
 use self::recall::Recall;
 pub use self::receipts::Confirmation;
 use self::receipts::{Call, Receipts};
 use self::unconfirmed::Unconfirmed;
-use self::wire::{CLOSED, DECLINED, History, MAX_RUNS, Nonce, Said};
+use self::wire::{CLOSED, DECLINED, History, MAX_RUNS, Said};
 pub(crate) use self::witnesses::cannot_reach_its_witnesses;
 use self::witnesses::{Witnesses, office_of};
 use crate::store::{Ledger, Start};

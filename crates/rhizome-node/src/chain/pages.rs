@@ -10,9 +10,9 @@ use std::time::Duration;
 use rhizome_mesh::wire::Digest;
 use rhizome_mesh::{Backend, Mesh, PublicKey, Roster, Time};
 
-use super::claim::SignedClaim;
+use super::claim::{Nonce, SignedClaim};
 use super::claims::Claims;
-use super::wire::{MAX_PAGE, Nonce, Said};
+use super::wire::{MAX_PAGE, Said};
 
 const PAGE_EVERY: Duration = Duration::from_secs(2);
 /// The least time between two looks at the neighbours, and between two pages that are read from one.

@@ -13,10 +13,10 @@ use rhizome_mesh::time::{ASK_AGAIN_AFTER, LISTEN_FOR};
 use rhizome_mesh::{Backend, Config, Height, Mesh, PublicKey, SignedHeader, Time};
 use tracing::info;
 
-use super::claim::SignedClaim;
+use super::claim::{Nonce, SignedClaim};
 use super::claims::Claims;
 use super::starts::Starts;
-use super::wire::{History, Nonce, Said};
+use super::wire::{History, Said};
 use super::witnesses::{Witnesses, office_of};
 use crate::NotReady;
 use crate::store::Start;

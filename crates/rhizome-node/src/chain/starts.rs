@@ -21,8 +21,7 @@ use rhizome_mesh::time::SAVE_EVERY;
 use rhizome_mesh::{Height, PublicKey, Time};
 use tracing::warn;
 
-use super::claim::Claim;
-use super::wire::Nonce;
+use super::claim::{Claim, Nonce};
 use crate::store::Start;
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -8,7 +8,7 @@ use bytes::{Buf, BufMut};
 use rhizome_mesh::wire::Digest;
 use rhizome_mesh::{BlockHash, BlockName, Height, PublicKey};
 
-use super::claim::SignedClaim;
+use super::claim::{Nonce, SignedClaim, take};
 
 const RECEIPTS: u8 = 1;
 const RECEIPTS_REQUEST: u8 = 2;
@@ -31,9 +31,6 @@ const HISTORY_LEN: usize =
 pub const DECLINED: [u8; 32] = [0; 32];
 /// In place of a receipt's hash: the sender will never give a receipt at this height.
 pub const CLOSED: [u8; 32] = [0xff; 32];
-
-/// Drawn at each start, so that no answer from before it counts.
-pub type Nonce = [u8; 16];
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Said<'a> {
@@ -139,10 +136,6 @@ impl Said<'_> {
         }
         out
     }
-}
-
-pub fn take<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
-    rest.split_off(..N)?.try_into().ok()
 }
 
 fn parse_names(rest: &mut &[u8]) -> Option<Vec<BlockName>> {

@@ -21,7 +21,7 @@ use super::own_copies::OwnCopies;
 use super::{Driver, Shared};
 use crate::chain::{Chain, Confirmation};
 use crate::sans_io::{Note, Part, Priority, Request, Requests, StreamCall, Streams, Write};
-use crate::store::Store;
+use crate::store::{ReadError, Store};
 use crate::{BlockError, NotReady, PublishError};
 
 /// Becomes `Some` when the wait for copies is over. All who wait for one block share it.
@@ -123,32 +123,28 @@ impl NodeHost {
         driver.mesh.handle_loaded(driver.now(), name, block);
     }
 
-    /// Like [`handle_loaded`](Self::handle_loaded), but the client's archive is asked for an old block.
-    pub fn handle_looked_up(driver: &mut Driver, name: BlockName, block: Option<Block>) {
-        if block.is_none() && driver.host.lookups.has_client() && driver.host.is_old(name) {
-            driver.host.lookups.begin(driver.now(), name);
-        } else {
-            Self::handle_loaded(driver, name, block);
+    /// The disk has answered a load of the mesh's. The client's archive is asked for any block that the disk cannot supply.
+    pub fn handle_looked_up(driver: &mut Driver, name: BlockName, read: Result<Block, ReadError>) {
+        let (now, has_archive) = (driver.now(), driver.host.lookups.has_client());
+        let has_failed = matches!(read, Err(ReadError::Failed(_)));
+        if read.is_ok() || !(has_archive || has_failed) {
+            return Self::handle_loaded(driver, name, read.ok());
+        }
+        driver.host.chain.handle_damaged(now, &driver.mesh, name);
+        driver.mesh.handle_unread(now, name);
+        if has_failed {
+            driver.mesh.handle_unanswered(now, name);
+        }
+        if has_archive {
+            driver.host.lookups.begin(now, name);
         }
     }
 
     /// The client's archive has answered. A block that comes late may still be of use.
     pub fn handle_archived(driver: &mut Driver, name: BlockName, block: Option<Block>) {
-        let was_asked = driver.host.lookups.handle_answer(driver.now(), name);
-        match block {
-            Some(block) if was_asked || driver.host.is_old(name) => {
-                driver.mesh.handle_archived(driver.now(), block)
-            }
-            None if was_asked => Self::handle_loaded(driver, name, None),
-            _ => {}
+        if driver.host.lookups.handle_answer(driver.now(), name) || block.is_some() {
+            driver.mesh.handle_archived(driver.now(), name, block);
         }
-    }
-
-    /// Whether the chain has passed a height at which this disk has no block. A new disk has pruned nothing for a long time.
-    fn is_old(&self, BlockName { height: Height(height), .. }: BlockName) -> bool {
-        let ledger = self.store().ledger();
-        height <= ledger.floor()
-            || ledger.first(height).is_none() && ledger.heights().any(|held| held > height)
     }
 
     /// See [`Denials::begin`]. Returns the time to give [`why_not`](Self::why_not) afterwards.

@@ -2,7 +2,7 @@
 
 use super::fake_disk::{Failure, Survivors};
 use super::{TestBlock, delivered, open};
-use crate::{Disk, ReadError, Store, rivals, set_aside};
+use crate::{Disk, ReadError, Store, blocks, set_aside};
 
 #[test]
 fn an_abandoned_block_outlasts_failed_reads_its_pruning_and_a_power_loss() {
@@ -87,7 +87,7 @@ fn other_blocks_stay_beyond_their_room_until_their_marks_are_deleted() {
     assert_eq!(served(&store), Vec::from_iter(1..=40));
 
     for name in (1..=30).map(|height| TestBlock::at(height).header.name()) {
-        disk.remove(&(rivals::file_name(name) + ".abandoned")).unwrap();
+        disk.remove(&(blocks::rival_file_name(name) + ".abandoned")).unwrap();
     }
     store.review_abandoned().unwrap();
     assert!(store.has_room_to_abandon(ROOM));
@@ -99,7 +99,7 @@ fn other_blocks_stay_beyond_their_room_until_their_marks_are_deleted() {
 fn the_copies_of_earlier_formats_are_still_served() {
     let (disk, store) = delivered([1, 2]);
     for (block, ending) in [(TestBlock::at(1), ".unconfirmed"), (TestBlock::at(2), ".spread")] {
-        let name = rivals::file_name(block.header.name()) + ending;
+        let name = blocks::rival_file_name(block.header.name()) + ending;
         disk.replace(&name, &set_aside::encode(block.header, block.bytes, &block.manifests))
             .unwrap();
     }

@@ -78,7 +78,7 @@ fn inherited_blocks_go_when_they_are_spent_or_pruned_and_leave_a_gap() {
 fn the_lost_file_of_an_inherited_block_is_found_at_the_start_and_mended() {
     let ((disk, store), block) = (delivered([]), TestBlock::at(1));
     block.inherit(&store, 0).unwrap();
-    disk.remove(&crate::rivals::file_name(block.header.name())).unwrap();
+    disk.remove(&crate::blocks::rival_file_name(block.header.name())).unwrap();
     let (store, found) = try_open(&disk).unwrap();
     assert_eq!(found.lost_inherited, [block.header.name()]);
     block.inherit(&store, 0).unwrap();

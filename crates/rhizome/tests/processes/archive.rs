@@ -183,3 +183,52 @@ fn a_node_with_a_new_disk_asks_its_archive_for_blocks_from_before_its_time() {
     }
     assert!(holder.block(2).body == block(2), "what its own client has fetched is delivered");
 }
+
+/// The last node has a longer window than the others, which have pruned block 1. Gives that block behind its proof.
+fn with_one_long_window() -> (Network, Vec<u8>) {
+    let network = Network::laid_out(4, |layout| {
+        layout.nodes[..3].iter_mut().for_each(|node| node.settings.retain_blocks = Some(2));
+    });
+    let mut network = network.start();
+    network.spread([1]);
+    let whole = [network.nodes[0].get(&path("blocks/{}/proof", 1)).body, block(1)].concat();
+    network.spread(2..=8);
+    await_pruned(&network.nodes[..3], 1);
+    network.nodes.iter_mut().for_each(Node::kill);
+    (network.start(), whole)
+}
+
+#[test]
+fn a_node_that_has_lost_a_file_asks_its_archive_and_mends_the_file() {
+    let (network, whole) = with_one_long_window();
+    let holder = &network.nodes[3];
+    for file in std::fs::read_dir(holder.path("blocks")).unwrap() {
+        std::fs::remove_file(file.unwrap().path()).unwrap();
+    }
+    let mut wanted = holder.events("/v1/archive", "wanted");
+    std::thread::scope(|scope| {
+        let fetched = scope.spawn(|| fetch(&network.nodes[0], 1));
+        wanted.find(|wanted| wanted["height"] == 1).unwrap();
+        assert_eq!(holder.request("PUT", &path("archive/{}", 1), &[], &whole).status, 204);
+        assert!(fetched.join().unwrap().body == block(1));
+    });
+    holder.await_blocks([1]);
+}
+
+#[test]
+fn a_block_is_not_denied_while_its_only_holder_fails_to_read_it() {
+    let (network, _) = with_one_long_window();
+    let [seeker, .., holder] = &network.nodes[..] else { unreachable!() };
+    let (blocks, aside) = (holder.path("blocks"), holder.path("aside"));
+    // A link to itself fails each read, and does not show that a file is missing.
+    std::fs::rename(&blocks, &aside).unwrap();
+    std::os::unix::fs::symlink("blocks", &blocks).unwrap();
+    for _ in 0..3 {
+        assert_eq!(seeker.get(&path("blocks/{}", 1)).status, 503);
+        // All forget the offer that the holder made before it had tried to read.
+        std::thread::sleep(std::time::Duration::from_secs(3));
+    }
+    std::fs::remove_file(&blocks).unwrap();
+    std::fs::rename(&aside, &blocks).unwrap();
+    assert!(fetch(seeker, 1).body == block(1));
+}
