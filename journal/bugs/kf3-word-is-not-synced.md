@@ -1,13 +1,13 @@
 # KF3. The word gets 204 before it is synced
 
-**Status:** open. **Found by:** a tester of numbered starts, on real processes.
+**Status:** fixed. **Found by:** a tester of numbered starts, on real processes.
 
 **How it showed.** A restored image got a true word while its writes failed. After a restart it signed that height again.
 
 **Cause.** `Node::set_highest_signed` returns once memory has changed.
 
-**Fix.** None has been tried.
+**Fix.** The call returns once the log has the word.
 
-**Test.** None yet.
+**Test.** `the_word_is_acknowledged_only_once_it_is_durable` in `crates/rhizome-node/tests/disk_faults.rs`.
 
-**Cost.** None.
+**Cost.** One sync for each call, which waits for as long as the disk fails.

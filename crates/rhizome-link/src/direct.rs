@@ -7,6 +7,7 @@
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use zeroize::Zeroizing;
 
+use crate::negotiation::Offer;
 use crate::wire::{DIRECT_REPLY, DIRECT_REQUEST, TAG_LEN};
 
 const HEAD_LEN: usize = 1 + 32 + 32 + 8;
@@ -66,10 +67,22 @@ impl DirectKey {
     pub const OVERHEAD: usize = HEAD_LEN + TAG_LEN;
 
     /// The key that follows from a secret of the two members and their keys in the roster, given in any order.
-    pub fn derive(shared: &[u8; 32], mut members: [[u8; 32]; 2], network_id: &[u8; 32]) -> Self {
+    ///
+    /// No handshake agrees on a version. So the key depends on it, and a node cannot misread another release's frames.
+    pub fn derive(shared: &[u8; 32], members: [[u8; 32]; 2], network_id: &[u8; 32]) -> Self {
+        Self::of_version(Offer::CURRENT.oldest, shared, members, network_id)
+    }
+
+    fn of_version(
+        version: u8,
+        shared: &[u8; 32],
+        mut members: [[u8; 32]; 2],
+        network_id: &[u8; 32],
+    ) -> Self {
         members.sort_unstable();
-        let material = Zeroizing::new([*shared, members[0], members[1], *network_id]);
-        DirectKey(blake3::derive_key("rhizome link 2 direct", material.as_flattened()).into())
+        let parts = [&shared[..], members.as_flattened(), network_id, &[version]];
+        let material = Zeroizing::new(parts.concat());
+        DirectKey(blake3::derive_key("rhizome link 2 direct", &material).into())
     }
 
     /// A whole datagram.
@@ -113,6 +126,14 @@ mod tests {
         assert!(!datagram.windows(8).any(|window| window == b"a secret"));
         assert_eq!(key(2, 1, 0).open(&datagram).unwrap(), b"a secret");
         assert_eq!([key(3, 1, 0).open(&datagram), key(2, 1, 1).open(&datagram)], [None, None]);
+    }
+
+    #[test]
+    fn a_member_that_speaks_another_version_opens_no_datagram() {
+        let of = |version| DirectKey::of_version(version, &[7; 32], [[1; 32], [2; 32]], &[0; 32]);
+        let (datagram, ours) = (key(1, 2, 0).seal(HEAD, b"a secret"), Offer::CURRENT.oldest);
+        assert!(of(ours).open(&datagram).is_some());
+        assert_eq!([of(ours - 1).open(&datagram), of(ours + 1).open(&datagram)], [None, None]);
     }
 
     #[test]

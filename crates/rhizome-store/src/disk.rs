@@ -12,6 +12,7 @@ use std::thread::{self, JoinHandle};
 use parking_lot::Mutex;
 use tracing::warn;
 
+use super::lookup::unreadable;
 use super::spare_names::{Kind, Names};
 use super::{BLOCKS, EVIDENCE, OpenError};
 
@@ -164,7 +165,7 @@ impl Directory {
         names.find_spares("")?;
         for dir in [BLOCKS, EVIDENCE] {
             names.change(dir, Kind::Directory, |path| fs::create_dir_all(path))?;
-            names.find_spares(dir)?;
+            names.find_spares(dir).map_err(|error| unreadable(dir, &error))?;
             if let Err(error) = names.merge_earlier(dir) {
                 warn!(dir, %error, "files may be left in an earlier folder; check the file system");
             }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use super::ledger::RECORDS_KEPT;
-use super::{Disk, Label, OpenError, Store, Writable};
+use super::lookup::{Lookup, unreadable};
+use super::{Disk, EVIDENCE, Label, OpenError, Store, Writable};
 
 /// Passes reads on, and drops every change.
 struct Rehearsal<D> {
@@ -19,9 +20,13 @@ struct Sink;
 impl Store {
     /// Fails if a start would for a file that it cannot read. It is safe beside a running node.
     pub fn rehearse(disk: impl Disk + 'static, label: Label) -> Result<(), OpenError> {
+        if let Lookup::Unknown(error) = disk.list(EVIDENCE).into() {
+            return Err(unreadable(EVIDENCE, &error).into());
+        }
         let has_failed = Arc::<AtomicBool>::default();
         let disk = Rehearsal { disk, has_failed: Arc::clone(&has_failed) };
-        match Self::open(disk, label, RECORDS_KEPT, [0; 32]) {
+        let opened = Self::open(disk, label, RECORDS_KEPT, [0; 32]);
+        match opened.and_then(|(store, _)| Ok(store.saved_claims()?)) {
             Err(error) if has_failed.load(Ordering::Relaxed) => Err(error),
             // Any other error may come of a dropped write, or of a running node's.
             _ => Ok(()),

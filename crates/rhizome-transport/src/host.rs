@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use rhizome_mesh::{CutOff, Event, Height, Ristretto, Time};
+use tokio::sync::oneshot;
 
 use crate::{NotReady, Publish, PublishError};
 
@@ -35,6 +36,8 @@ pub struct Holdings {
     pub unconfirmed_since: Option<Time>,
     /// The next block would get [`PublishError::Outdated`].
     pub outdated: bool,
+    /// The height up to which the operator has said that this node's key may have signed, or 0.
+    pub word: u64,
 }
 
 /// Keeps a transport's blocks, and has the last word on what is signed.
@@ -68,6 +71,10 @@ pub trait Host: Send + 'static {
 
     /// The program means to publish this block even if it has signed another for the height.
     fn allow_rival(&mut self, _name: rhizome_mesh::BlockName) {}
+
+    /// That block is about to be signed beside a known one, with no [`Signed`](rhizome_mesh::Event::Signed). It waits
+    /// until `recorded` is dropped.
+    fn record_rival(&mut self, _name: rhizome_mesh::BlockName, _recorded: oneshot::Sender<()>) {}
 
     /// Does whatever is due. It is called in every turn of the packet thread.
     fn handle_timeout(&mut self, _now: Time, _mesh: &mut Mesh) {}

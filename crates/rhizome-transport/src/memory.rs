@@ -6,6 +6,7 @@ use std::sync::mpsc;
 use bytes::Bytes;
 use rhizome_mesh::{Block, BlockHash, BlockName, CutOff, Height, PublicKey, Time};
 use tokio::sync::broadcast::{self, error::RecvError};
+use tokio::sync::oneshot;
 
 use crate::config::DEFAULT_RETAIN_BLOCKS;
 use crate::proposals::Proposals;
@@ -13,6 +14,13 @@ use crate::{Holdings, Host, Mesh, Remote, StartError, TransportConfig, cut_offs}
 
 /// More than the blocks that a producer can have in hand.
 const MAX_ALLOWED_RIVALS: usize = 64;
+
+enum ToRecord {
+    /// The mesh waits for the answer. The flag says whether the block may be a rival.
+    Signed(BlockName, bool),
+    /// A caller waits until the sender is dropped.
+    Rival(BlockName, oneshot::Sender<()>),
+}
 
 /// The [`Host`] of [`Transport::start`](crate::Transport::start). It remembers only its cut-offs and what it has signed across restarts.
 pub struct Memory {
@@ -25,8 +33,8 @@ pub struct Memory {
     cut_offs: Vec<CutOff>,
     /// To the thread that writes them. It skips to the newest list.
     saves: mpsc::Sender<Vec<CutOff>>,
-    /// To the thread that records signed blocks, each with whether it may be a rival. The mesh bounds those in hand.
-    signed: mpsc::Sender<(BlockName, bool)>,
+    /// To the thread that records signed blocks, which the mesh and the callers bound.
+    signed: mpsc::Sender<ToRecord>,
     allowed_rivals: VecDeque<BlockName>,
     /// To the thread that waits for the archive. The mesh bounds its loads.
     loads: mpsc::Sender<BlockName>,
@@ -80,11 +88,16 @@ impl Memory {
     ) -> Result<(Self, Events), StartError> {
         let file = config.cut_off_file.clone();
         let mut proposals = Proposals::beside(&file)?;
-        let ((signed, blocks), packets) = (mpsc::channel::<(BlockName, bool)>(), remote.clone());
+        let ((signed, blocks), packets) = (mpsc::channel(), remote.clone());
         remote.spawn("signed", move || {
-            for (name, may_rival) in blocks {
-                let result = proposals.note(name, may_rival);
-                packets.tell(move |driver| driver.handle_saved(name.height, result));
+            for block in blocks {
+                match block {
+                    ToRecord::Signed(name, may_rival) => {
+                        let result = proposals.note(name, may_rival);
+                        packets.tell(move |driver| driver.handle_saved(name.height, result));
+                    }
+                    ToRecord::Rival(name, _recorded) => _ = proposals.note(name, true),
+                }
             }
         })?;
         let (saves, lists) = mpsc::channel();
@@ -183,6 +196,10 @@ impl Host for Memory {
         self.allowed_rivals.truncate(MAX_ALLOWED_RIVALS);
     }
 
+    fn record_rival(&mut self, name: BlockName, recorded: oneshot::Sender<()>) {
+        let _ = self.signed.send(ToRecord::Rival(name, recorded));
+    }
+
     fn handle_event(&mut self, now: Time, mesh: &mut Mesh, event: rhizome_mesh::Event) {
         use rhizome_mesh::Event as FromMesh;
         match event {
@@ -192,8 +209,9 @@ impl Host for Memory {
             },
             FromMesh::Signed { header, .. } if header.fields().signer.is_none() => {
                 // If that thread has ended, the transport is stopping.
+                let name = header.name();
                 let _ =
-                    self.signed.send((header.name(), self.allowed_rivals.contains(&header.name())));
+                    self.signed.send(ToRecord::Signed(name, self.allowed_rivals.contains(&name)));
             }
             // A signer keeps its own record.
             FromMesh::Signed { header, .. } => {

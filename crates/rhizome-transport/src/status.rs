@@ -116,6 +116,9 @@ pub struct Status {
     /// This producer [signs nothing](crate::PublishError::Outdated) until it is told what its key has signed.
     #[serde(default)]
     pub outdated: bool,
+    /// The height of the last `PUT /v1/highest-signed`, or 0. This producer signs only above it.
+    #[serde(default)]
+    pub word: u64,
 }
 
 /// Where the roster says that a witness is.
@@ -174,6 +177,7 @@ impl Status {
             unconfirmed,
             unconfirmed_since,
             outdated,
+            word,
             ..
         } = driver.host.holdings();
         let epoch = driver.mesh.epoch_status();
@@ -226,6 +230,7 @@ impl Status {
             awaits_handover: driver.mesh.awaits_handover(),
             older_blocks_lacked: driver.mesh.older_blocks_lacked(),
             outdated,
+            word,
         }
     }
 }

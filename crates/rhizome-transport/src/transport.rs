@@ -6,6 +6,7 @@ use bytes::Bytes;
 use prometheus_client::registry::Registry;
 use rhizome_mesh::votes::{Topic, VoteError};
 use rhizome_mesh::{Block, BlockHash, BlockName, Height, Pin, PublicKey, Roster};
+use tokio::sync::oneshot;
 
 use crate::runtime::Engine;
 use crate::sans_io::{Outcome, Repeat};
@@ -108,6 +109,9 @@ impl<H: Host> Transport<H> {
             Err(PublishError::Conflict { .. }) if signer.is_none() => {}
             ended => return ended,
         }
+        let (recorded, is_recorded) = oneshot::channel();
+        self.remote().tell(move |driver| driver.host.record_rival(name, recorded));
+        let _ = is_recorded.await;
         let signing = self.ask(move |driver| {
             let signed = driver.mesh.publish_rival(height, note, bytes);
             signed.map_err(|why| PublishError::of(why, height, driver.mesh.roster()))

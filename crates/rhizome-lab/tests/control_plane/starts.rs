@@ -350,6 +350,22 @@ fn of_three_equals_a_superseded_twin_gets_no_201_from_one_witness_that_tells_it_
 }
 
 #[test]
+fn of_three_equals_a_copy_that_gets_the_word_beside_one_witness_gets_no_201() {
+    let (mut net, twin) = (THREE.running(1), THREE.twin());
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.run(1000);
+    net.nodes[twin].disk = net.nodes[0].disk.clone();
+    cut_off(&mut net, [0, 1]);
+    net.run(6000);
+    net.start(twin);
+    net.run(5000);
+    net.vouch(twin, 1);
+    net.run(5000);
+    assert_eq!(put(&mut net, 0, 2), Ok(()));
+    assert_eq!(put(&mut net, twin, 2).unwrap_err(), "Unconfirmed { copies: 1, needed: 2 }");
+}
+
+#[test]
 fn witnesses_that_took_office_after_a_start_expose_a_backup_from_before_it() {
     let mut net = FOUR.running(1);
     let backup = net.nodes[0].disk.clone();
@@ -409,6 +425,18 @@ fn the_word_outlasts_a_restart_and_another_undoes_a_slip() {
     net.vouch(0, 5);
     assert_eq!(put(&mut net, 0, 5).unwrap_err(), "TooOld");
     assert_eq!(put(&mut net, 0, 6), Ok(()));
+}
+
+#[test]
+fn a_slip_that_is_undone_leaves_no_skip_unproven_and_no_leap_unguarded() {
+    let mut net = FOUR.running(1);
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.vouch(0, 1 << 40);
+    net.run(1000);
+    net.vouch(0, 1);
+    assert!(put(&mut net, 0, 1 << 30).unwrap_err().starts_with("Leap"));
+    [2, 5].into_iter().for_each(|height| assert_eq!(put(&mut net, 0, height), Ok(())));
+    assert_eq!(net.mesh(0).header(Height(5)).unwrap().fields().previous, Height(2));
 }
 
 #[test]

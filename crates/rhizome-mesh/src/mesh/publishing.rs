@@ -70,7 +70,7 @@ impl<B: Backend> Mesh<B> {
         let is_signed = is_own && fields.producer_in(roster).is_some() && header.is_signed::<B>();
         let fits = fields.fits(roster);
         if is_signed {
-            self.recall_height(header.height());
+            self.producer.recall(header.height());
         }
         if is_signed && fits {
             self.list(now, header, None);
@@ -78,10 +78,10 @@ impl<B: Backend> Mesh<B> {
         is_signed
     }
 
-    /// Says that this node may have signed a block at this height before its start, so that no later
-    /// header of its claims that there was none.
-    pub fn recall_height(&mut self, height: Height) {
-        self.producer.recall(height);
+    /// Says that this node may have signed blocks up to this height before its start, so that no later
+    /// header of its claims that there was none. It replaces the last such word.
+    pub fn set_word(&mut self, highest: Height) {
+        self.producer.word = highest;
     }
 
     /// Whether this node may produce a block of this size at this height, whenever that is.
@@ -112,6 +112,14 @@ impl<B: Backend> Mesh<B> {
     /// Whether other producers are so far beyond a height that neighbours may have forgotten it.
     pub fn is_left_behind(&self, height: Height) -> bool {
         retention::is_left_behind(&self.table, height, self.gate.put_off())
+    }
+
+    /// Whether that can be told. Until its host has given the position again, a node may count too few of the blocks
+    /// beyond a height. So it waits if a neighbour seems to have pruned it.
+    pub fn knows_if_left_behind(&self, now: Time, height: Height) -> Result<(), NotReady> {
+        let is_in_doubt =
+            self.table.position().is_awaited() && self.inventories.is_any_past(now, height);
+        if is_in_doubt { Err(NotReady::NoPosition) } else { Ok(()) }
     }
 
     /// Whether most neighbours seem to have pruned a height. Their windows may be smaller than this node's.

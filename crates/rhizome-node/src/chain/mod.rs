@@ -138,8 +138,18 @@ impl Chain {
     /// process signs with it.
     pub fn vouch<B: Backend>(&mut self, mesh: &mut Mesh<B>, highest: Height) {
         self.follow_roster(mesh);
-        mesh.recall_height(highest);
         self.recall.vouch(highest, &self.witnesses);
+        mesh.set_word(self.word());
+    }
+
+    /// The height of the last word, or 0. Nothing is signed up to it.
+    pub fn word(&self) -> Height {
+        self.recall.starts.word()
+    }
+
+    /// Whether a restart would still know the last word.
+    pub fn is_word_synced(&self) -> bool {
+        self.recall.starts.is_word_synced()
     }
 
     /// The next thing for the disk to sync. The host answers each with [`handle_saved`](Self::handle_saved).
@@ -194,6 +204,8 @@ impl Chain {
         } else if !self.witnesses.is_off && self.unconfirmed.forbids(now, mesh, height) {
             Err(PublishError::Busy)
         } else {
+            mesh.knows_if_left_behind(now, height)
+                .map_err(|reason| PublishError::NotReady(reason.into()))?;
             self.recall.starts.handle_signing(height);
             Ok(())
         }
@@ -392,8 +404,7 @@ impl Chain {
         (from, number): (PublicKey, u64),
         names: &[BlockName],
     ) {
-        let starts = &self.recall.starts;
-        if self.witnesses.contains(&from) && !(starts.may_sign() && number == starts.number()) {
+        if self.witnesses.contains(&from) && !self.recall.starts.has_won_with(number) {
             for name in names.iter().filter(|name| !has_signer(mesh, name.height)) {
                 self.receipts.handle_twin(name.height);
                 self.unattended.handle_twin(name.height);

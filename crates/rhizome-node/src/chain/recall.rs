@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use rhizome_mesh::time::{ASK_AGAIN_AFTER, LISTEN_FOR};
 use rhizome_mesh::{Backend, Config, Height, Mesh, PublicKey, SignedHeader, Time};
@@ -20,6 +21,9 @@ use super::wire::{History, Said};
 use super::witnesses::{Witnesses, office_of};
 use crate::NotReady;
 use crate::store::Start;
+
+/// At 30 % of random loss each way, one witness leaves so many questions in a row unanswered once in 200 rounds.
+const STEADY_TRIES: u32 = 8;
 
 pub(super) struct Recall {
     nonce: Nonce,
@@ -35,6 +39,8 @@ pub(super) struct Recall {
     /// It has signed no higher one that was confirmed.
     is_over: bool,
     ask_at: Time,
+    /// How often the witnesses have been asked in a later round since the last answer.
+    unanswered: u32,
 }
 
 impl Recall {
@@ -48,6 +54,7 @@ impl Recall {
             shown: BTreeMap::new(),
             is_over: false,
             ask_at: Time::ZERO,
+            unanswered: 0,
         }
     }
 
@@ -142,6 +149,7 @@ impl Recall {
         let used = history.runs.into_iter().chain([1..=history.floor]);
         self.answers.entry(from).or_insert_with(|| used.collect());
         self.starts.handle_vote(from, history.claim.claim);
+        self.unanswered = 0;
         self.conclude(now, mesh, witnesses);
     }
 
@@ -153,7 +161,7 @@ impl Recall {
         witnesses: &Witnesses,
         claims: &mut Claims,
     ) {
-        mesh.recall_height(self.starts.word());
+        mesh.set_word(self.starts.word());
         // A client may put the bytes of a listed header again, after which the log would account for that header.
         if self.is_asking(witnesses)
             && let Some(height) = mesh.newest_signed()
@@ -163,7 +171,8 @@ impl Recall {
         if now < self.poll_timeout(witnesses) {
             return;
         }
-        self.ask_at = now + ASK_AGAIN_AFTER;
+        self.unanswered = self.unanswered.saturating_add(self.is_over.into());
+        self.ask_at = now + pause_after(self.unanswered);
         self.conclude(now, mesh, witnesses);
         let claim = match self.starts.presented() {
             Some(claim) => claim.sign::<B>(mesh.config()),
@@ -228,4 +237,13 @@ impl Recall {
             self.starts.win_round();
         }
     }
+}
+
+/// The pause before the next question. Questions that keep going unanswered may be in step with bursts of loss, so
+/// their pauses are then spread by the golden ratio.
+fn pause_after(unanswered: u32) -> Duration {
+    if unanswered < STEADY_TRIES {
+        return ASK_AGAIN_AFTER;
+    }
+    ASK_AGAIN_AFTER.mul_f64(1.0 - (f64::from(unanswered) * 0.618_034).fract() / 2.0)
 }

@@ -77,6 +77,12 @@ impl Starts {
         self.stage == Stage::Won || self.is_overridden
     }
 
+    /// Whether a witness that shows a claim with this number knows of no later start. Until its rounds are won, a
+    /// process shares its number with every copy of its disk.
+    pub fn has_won_with(&self, number: u64) -> bool {
+        self.stage == Stage::Won && self.claim.number == number
+    }
+
     pub fn is_outdated(&self) -> bool {
         self.stage == Stage::Outdated
     }
@@ -85,13 +91,13 @@ impl Starts {
         !matches!(self.stage, Stage::Won | Stage::Outdated)
     }
 
-    pub fn number(&self) -> u64 {
-        self.claim.number
-    }
-
     /// The operator has said that heights up to this one may have been signed.
     pub fn word(&self) -> Height {
         Height(self.record.word)
+    }
+
+    pub fn is_word_synced(&self) -> bool {
+        self.record.word == self.synced.word && !self.is_saving
     }
 
     /// The claim of the present round, unless that waits for the disk.

@@ -34,6 +34,8 @@ pub struct NodeHost {
     pub beginnings: Beginnings,
     /// Timers for callers, whose executor may have none. Each ends when its sender is dropped.
     alarms: Vec<(Time, oneshot::Sender<()>)>,
+    /// The callers whose word the disk has yet to sync.
+    words: Vec<oneshot::Sender<()>>,
     checks: Checks,
     denials: Denials,
     requests: Requests,
@@ -57,6 +59,7 @@ impl NodeHost {
             lookups,
             beginnings: Beginnings::default(),
             alarms,
+            words: Vec::new(),
             checks,
             denials,
             requests,
@@ -96,10 +99,19 @@ impl NodeHost {
         }
     }
 
-    /// See [`Chain::vouch`].
-    pub fn vouch(driver: &mut Driver, highest: Height) {
+    /// See [`Chain::vouch`]. `synced` is answered once the disk has the word.
+    pub fn vouch(driver: &mut Driver, highest: Height, synced: oneshot::Sender<()>) {
         warn!(highest = highest.0, "taking the operator's word for what this node has signed");
         driver.host.chain.vouch(&mut driver.mesh, highest);
+        driver.host.words.retain(|caller| !caller.is_closed());
+        driver.host.words.push(synced);
+        driver.host.answer_words();
+    }
+
+    pub(super) fn answer_words(&mut self) {
+        if self.chain.is_word_synced() {
+            self.words.drain(..).for_each(|caller| _ = caller.send(()));
+        }
     }
 
     /// Drops `alarm` in the first turn after `wait`.
@@ -254,6 +266,7 @@ impl Host for NodeHost {
             unconfirmed: self.chain.unconfirmed(),
             unconfirmed_since: self.stall.since,
             outdated: self.is_outdated,
+            word: self.chain.word().0,
         }
     }
 

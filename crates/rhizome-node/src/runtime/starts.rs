@@ -28,5 +28,6 @@ pub fn report(shared: &Shared, save: Save, saved: bool) {
     shared.packets.tell(move |driver| {
         let (now, Driver { host, mesh, .. }) = (driver.now(), driver);
         host.chain.handle_saved(now, mesh, &*host.shared, (save, saved));
+        host.answer_words();
     });
 }

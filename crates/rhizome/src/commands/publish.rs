@@ -80,7 +80,13 @@ pub fn run(Args { file, height, leap, mut stream, client }: Args) -> anyhow::Res
             }
             let earlier = if stream { None } else { earlier_height(&published, &bytes)? };
             let last = status.newest_height.unwrap_or(0).max(status.refounded_above);
-            earlier.unwrap_or(last.saturating_add(1).max(status.first_height))
+            let (last, word) = (last.max(status.first_height.saturating_sub(1)), status.word);
+            ensure!(
+                earlier.is_some() || word.saturating_sub(last) <= rhizome_node::Node::MAX_STEP,
+                "the node was told that it has signed up to {word}, far above its newest block; \
+                 correct that with `PUT /v1/highest-signed`, or give --height"
+            );
+            earlier.unwrap_or(last.max(word).saturating_add(1))
         }
     };
     let path = format!("/v1/blocks/{height}?leap={leap}");

@@ -176,4 +176,10 @@ fn config_check_fails_on_the_unreadable_files_that_a_start_fails_on() {
     }
     assert_refused(&mut check, "`segments`");
     assert_refused(&mut node.command(), "`segments`");
+
+    fs::remove_file(node.path("segments")).unwrap();
+    let _ = fs::remove_file(node.path("claims"));
+    std::os::unix::fs::symlink("claims", node.path("claims")).unwrap();
+    assert_refused(&mut check, "`claims`");
+    assert_refused(&mut node.command(), "`claims`");
 }

@@ -234,6 +234,24 @@ assert lines == ['missed 1-8', 'saved 9'], lines
 }
 
 #[test]
+fn the_python_client_follows_on_when_its_node_has_lost_a_block_that_it_had_just_delivered() {
+    run_with_client(
+        "
+import pathlib
+heights = iter([1, 2])
+class Node:
+    deliveries = lambda self, cursor: [('delivered', {'height': next(heights), 'cursor': 'a'})]
+    last_pruned = lambda self: 0
+    def block(self, height):
+        if height == 1:
+            raise client.Refused({'error': 'not_found', 'message': 'no such block'})
+        return b'block'
+assert next(client.follow(Node(), pathlib.Path(sys.argv[2]))) == 'saved 2'
+",
+    );
+}
+
+#[test]
 fn the_python_client_publishes_again_wherever_the_answer_is_cut() {
     run_with_client(
         r#"

@@ -70,6 +70,21 @@ fn a_producer_with_a_backup_signs_only_above_the_height_that_it_is_told() {
 }
 
 #[test]
+fn the_command_publishes_above_the_word_unless_that_looks_mistyped() {
+    let network = Network::ready(1);
+    network.spread([1]);
+    let (node, file) = (&network.nodes[0], network.dir.path().join("block"));
+    fs::write(&file, block(8)).unwrap();
+    let publish =
+        || rhizome(["publish", "--config"]).args([&node.files.config, &file]).output().unwrap();
+    node.set_highest_signed(7_777_777);
+    assert!(String::from_utf8_lossy(&publish().stderr).contains("signed up to 7777777"));
+    node.set_highest_signed(7);
+    assert!(publish().status.success());
+    node.await_blocks([8]);
+}
+
+#[test]
 fn a_producer_that_is_killed_at_any_moment_of_its_starts_needs_no_word() {
     let mut network = Network::ready(4);
     for height in 1..=4 {
