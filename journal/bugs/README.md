@@ -23,7 +23,6 @@ These are the open and partly fixed bugs, worst first.
 |---|---|
 | A producer that has no record of a 201 [answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) after a refounding, or a handover that shut the height. | Fetch the block by hash before you believe a 409. |
 | If two witnesses restart while a third is away, and one has a third of the stake, [a block that the judges refuse can get the true leader's a 409](ka2-inherited-stray-shuts-out-a-block.md). | Go on to a later height. |
-| Just after a roster of three with two witnesses has grown, [one lost disk can give a false 404](ka3-one-of-two-witnesses-denies-a-block.md). | Add members only while both witnesses are healthy. |
 | Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
 | [A client that is given only an address believes whoever listens there](tk3b-client-without-a-token-believes-a-stranger.md), even its 201. | Give clients `--config` or the token's file. |
 | [A producer that is restored from an image of a running node](image-of-a-running-producer-signs-again.md) can sign an unconfirmed height again. | Give it `PUT /v1/highest-signed` after every restore, or use a remote signer. |

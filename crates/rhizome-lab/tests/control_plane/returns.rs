@@ -283,9 +283,7 @@ fn so_does_a_restored_one() {
     lose_one_of_two_witnesses(false, false);
 }
 
-/// Open: see `journal/bugs/ka3-one-of-two-witnesses-denies-a-block.md`.
 #[test]
-#[should_panic = "the block is denied"]
 fn so_it_does_after_a_fourth_member_has_joined() {
     lose_one_of_two_witnesses(true, true);
 }

@@ -355,7 +355,7 @@ fn of_three_equals_a_copy_that_gets_the_word_beside_one_witness_gets_no_201() {
     assert_eq!(put(&mut net, 0, 1), Ok(()));
     net.run(1000);
     net.nodes[twin].disk = net.nodes[0].disk.clone();
-    cut_off(&mut net, [0, 1]);
+    cut_off(&mut net, [0, 1, 3]);
     net.run(6000);
     net.start(twin);
     net.run(5000);
@@ -434,7 +434,7 @@ fn a_slip_that_is_undone_leaves_no_skip_unproven_and_no_leap_unguarded() {
     net.vouch(0, 1 << 40);
     net.run(1000);
     net.vouch(0, 1);
-    assert!(put(&mut net, 0, 1 << 30).unwrap_err().starts_with("Leap"));
+    assert_eq!(net.mesh(0).step_from(Height(1 << 30)), Height(1));
     [2, 5].into_iter().for_each(|height| assert_eq!(put(&mut net, 0, height), Ok(())));
     assert_eq!(net.mesh(0).header(Height(5)).unwrap().fields().previous, Height(2));
 }

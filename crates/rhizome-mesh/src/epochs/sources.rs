@@ -196,12 +196,13 @@ impl Sources<'_> {
 }
 
 impl Candidate<'_> {
-    /// The producer that two witnesses serve in a roster of three. Either confirms its blocks, so one whose disk may
-    /// be old or empty must hear the producer too.
+    /// The producer that two witnesses serve in a roster of three, or in one that may have grown from three. Either has
+    /// then confirmed its blocks, so one whose disk may be old or empty must hear the producer too.
     pub fn third_member(epoch: &Epoch, roster: &Roster) -> Option<PublicKey> {
         let mut producers = roster.producers().iter().map(|&id| roster.member(id).key);
-        let are_three = epoch.witnesses.len() == 2 && roster.len() == 3;
-        producers.find(|key| are_three && !epoch.witnesses.contains(key))
+        let were_three =
+            epoch.witnesses.len() == 2 && (roster.len() == 3 || roster.producers().len() == 1);
+        producers.find(|key| were_three && !epoch.witnesses.contains(key))
     }
 
     /// Whether a returning witness may be in an epoch that has ended, and weighs too much for the others to lead it on:
