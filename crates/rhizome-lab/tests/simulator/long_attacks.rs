@@ -54,28 +54,12 @@ fn no_kind_of_attacker_does_harm_in_the_long_run() {
     assert_none_breaks(kinds, |name| breaches_by(name, Scenario::default().seed));
 }
 
-/// The one of the framer's 16 seeds that has a test of its own, and its breach.
-const THIRTEENTH_PEER: (u64, &str) =
-    (15, "neighbours: node 3 exchanged pieces of block 30 with 13 peers");
-
 /// Its own blocks stall, which invites a thirteenth peer.
 #[test]
 #[ignore = "takes minutes of CPU time; .ci/run includes it"]
 fn nor_does_a_framer() {
     let first = Scenario::default().seed;
-    let seeds = (first..first + 16).filter(|&seed| seed != THIRTEENTH_PEER.0);
-    assert_none_breaks(seeds, |&seed| breaches_by("framer", seed));
-}
-
-/// Open. See `journal/bugs/k09-more-than-twelve-peers.md`. Any other breach still fails this.
-#[test]
-#[ignore = "takes a minute of CPU time; .ci/run includes it"]
-#[should_panic(expected = "the known thirteenth peer")]
-fn nor_does_a_framer_whose_victim_moves_to_a_full_holder() {
-    let (seed, known) = THIRTEENTH_PEER;
-    let breaches = breaches_by("framer", seed);
-    assert!(breaches.iter().all(|breach| breach == known), "{breaches:#?}");
-    assert!(breaches.is_empty(), "the known thirteenth peer");
+    assert_none_breaks(first..first + 16, |&seed| breaches_by("framer", seed));
 }
 
 #[test]
@@ -85,16 +69,11 @@ fn no_attack_scenario_does_harm_in_the_long_run() {
     assert_none_breaks(files.keys(), |name| breaches_in(files[*name]));
 }
 
-/// Open. See `journal/bugs/k09-more-than-twelve-peers.md`. Any other breach still fails this.
 #[test]
 #[ignore = "takes a minute of CPU time; .ci/run includes it"]
-#[should_panic(expected = "the known thirteenth peer")]
 fn nor_do_hostile_nodes_around_a_victim() {
     let breaches = breaches_in(include_str!("../../../../scenarios/hostile-around-victim.toml"));
-    let known =
-        "neighbours: node 4 exchanged pieces of block 11 with 13 peers, hostile ones included";
-    assert!(breaches.iter().all(|breach| breach == known), "{breaches:#?}");
-    assert!(breaches.is_empty(), "the known thirteenth peer");
+    assert!(breaches.is_empty(), "{breaches:#?}");
 }
 
 fn breaches_in(file: &str) -> Vec<String> {

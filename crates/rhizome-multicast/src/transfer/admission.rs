@@ -7,6 +7,7 @@ use rhizome_wire::wire::Feedback;
 use super::download::Repeats;
 use super::upload::STANDSTILL;
 use super::view::View;
+use super::waiver::STEP;
 use super::{Stage, Transfer};
 use crate::backend::Backend;
 use crate::neighbourhood::Neighbourhood;
@@ -70,28 +71,24 @@ impl<B: Backend> Transfer<B> {
         is_admitted
     }
 
-    /// Asks a neighbour that offers the block for its ranks, if it is not yet a peer and may become one.
-    pub fn invite(&mut self, now: Time, slot: Slot, around: &Neighbourhood) {
-        if !self.peers().contains(slot)
-            && self.admit(now, slot, self.is_recovering(now) && !self.awaits_offer(now), around)
-        {
+    /// Asks a neighbour for its ranks, if it is not yet a peer and may become one. It `is_holder`, or may be able to get the block.
+    pub fn invite(&mut self, now: Time, slot: Slot, is_holder: bool, around: &Neighbourhood) {
+        if self.peers().contains(slot) {
+            return;
+        }
+        if !self.admit(now, slot, false, around) && is_holder {
+            self.passed_over_at = Some(now);
+        }
+        if self.admit(now, slot, self.may_exceed(now, is_holder), around) {
             self.download.feedback().hurry(now, slot, Repeats::Once);
         }
-    }
-
-    /// Whether a peer has offered a block that this node has tried before, and may still be pulling it for this node.
-    /// After a partition a whole side lacks the block, and one more neighbour on that side would be no faster.
-    fn awaits_offer(&self, now: Time) -> bool {
-        self.is_resumed
-            && self.assembly.stalled_for(now) <= STANDSTILL * 5
-            && self.peers().iter().any(|slot| self.is_offered_by(slot))
     }
 
     /// Makes a neighbour a peer, if the set of peers has room. Returns whether it is one now.
     ///
     /// This is the only way to become a peer, and only peers are asked for pieces, sent pieces or
     /// have their pieces used. The limit is waived for an exchange `after_fault`, once the block is
-    /// no longer live: see [`Self::is_recovering`]. A node that has lost its neighbours gains many at
+    /// no longer live: see [`waiver`](super::waiver). A node that has lost its neighbours gains many at
     /// once, so a new link gets no waiver until those that have room have had time to serve it.
     pub fn admit(
         &mut self,
@@ -101,7 +98,7 @@ impl<B: Backend> Transfer<B> {
         around: &Neighbourhood,
     ) -> bool {
         let Some(neighbour) = around.neighbours.get(slot) else { return false };
-        let has_waited = now - neighbour.joined_at > STANDSTILL * 2;
+        let has_waited = now - neighbour.joined_at > STEP;
         let is_forger = self.is_forged && neighbour.id == self.assembly.producer();
         let is_waived = after_fault && has_waited && !is_forger && !self.assembly.is_live(now);
         if !self.peers().contains(slot) && (self.peer_set.admit(neighbour.id) || is_waived) {
@@ -152,17 +149,6 @@ impl<B: Backend> Transfer<B> {
             self.record_requests(slot, neighbour.id);
         }
         std::mem::take(&mut self.peer_set).into_exchanged()
-    }
-
-    /// Whether this node lacks the block because of a fault, and so may take it from any holder,
-    /// whatever the limit on peers at either end. A node that has had no peers for the block may do so
-    /// at once, if it was away or wants the block by hash. Any other must get nothing more from those it has.
-    pub(super) fn is_recovering(&self, now: Time) -> bool {
-        let block = &self.assembly;
-        let is_new = !self.is_resumed && (block.born().is_none() || self.is_sought);
-        let needs_others = self.is_sought || !(self.is_forged || self.waits_in_line());
-        let is_stuck = needs_others && block.stalled_for(now) > STANDSTILL * 2;
-        block.lacking() > 0 && !block.is_own() && (is_new || is_stuck)
     }
 
     /// Counts an open request as an exchange, since its pieces may be on their way.

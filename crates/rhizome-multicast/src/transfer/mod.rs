@@ -4,7 +4,7 @@
 //! |---|---|
 //! | [`assembly`] | what this node has of the block |
 //! | [`availability`] | what its peers have |
-//! | [`peer_set`], [`admission`] | which peers may take part |
+//! | [`peer_set`], [`admission`], [`waiver`] | which peers may take part |
 //! | [`download`] | whom each generation is requested from, and when to ask someone else |
 //! | [`upload`] | what each peer has been sent, and how much more it needs |
 //! | [`seeding`] | at the producer, how each generation got into the mesh |
@@ -28,6 +28,7 @@ mod spread;
 mod tests;
 mod upload;
 mod view;
+mod waiver;
 
 use std::time::Duration;
 
@@ -82,6 +83,10 @@ pub struct Transfer<B: Backend> {
     is_forged: bool,
     /// Somebody has asked for the block by hash, and is waiting.
     is_sought: bool,
+    /// That is the host, or this node's office as a witness.
+    is_pressing: bool,
+    /// When a holder last found no place among the peers.
+    passed_over_at: Option<Time>,
     is_ending: bool,
     /// Pieces have come that name another manifest, which may be the one that most peers have.
     has_refused_pieces: bool,
@@ -106,6 +111,8 @@ impl<B: Backend> Transfer<B> {
             is_resumed: false,
             is_forged: false,
             is_sought: false,
+            is_pressing: false,
+            passed_over_at: None,
             is_ending: false,
             has_refused_pieces: false,
             is_marked: false,
@@ -127,11 +134,19 @@ impl<B: Backend> Transfer<B> {
         self.upload.set_nearest(is_nearest);
     }
 
-    /// Pulls the block from the neighbours that a search has chosen.
-    pub fn seek(&mut self, now: Time, from: SlotSet, around: &Neighbourhood) {
+    /// Pulls the block from the neighbours that a search has chosen, of which one may be a `holder`. The search
+    /// `is_pressing` if it is for the host, or for this node's office as a witness.
+    pub fn seek(
+        &mut self,
+        now: Time,
+        (from, holder): (SlotSet, Option<Slot>),
+        is_pressing: bool,
+        around: &Neighbourhood,
+    ) {
         self.is_sought = true;
+        self.is_pressing |= is_pressing;
         self.assembly.record_sought();
-        from.iter().for_each(|slot| self.invite(now, slot, around));
+        from.iter().for_each(|slot| self.invite(now, slot, holder == Some(slot), around));
         self.share(now, SlotSet::default(), around);
     }
 

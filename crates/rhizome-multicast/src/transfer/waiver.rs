@@ -1,0 +1,156 @@
+//! When a node that lacks a block goes beyond the limit on peers, or asks a holder to.
+//!
+//! A holder cannot tell whether it is the asker's last hope, so the asker decides, here and nowhere else.
+//! One that was away, or whose host is waiting, may go beyond the limit at both ends at once.
+//! Any other takes these steps, each only if the one before has brought nothing:
+//!
+//! 1. It asks its own twelve.
+//! 2. It asks further holders, of which those with room serve it.
+//! 3. It says that it is *recovering*, so that those without room serve it too.
+
+use std::time::Duration;
+
+use rhizome_link::Time;
+
+use super::Transfer;
+use super::upload::STANDSTILL;
+use crate::backend::Backend;
+use crate::time::LIVE_FOR;
+
+/// How long each step has to bring a piece.
+pub(super) const STEP: Duration = STANDSTILL.saturating_mul(2);
+/// The last step comes after this long without progress, however many new holders turn up. An attempt ends after
+/// [`LIVE_FOR`], so a round trip is left.
+const LAST_STEP_AFTER: Duration = LIVE_FOR.saturating_sub(STEP);
+
+impl<B: Backend> Transfer<B> {
+    /// Whether to ask a neighbour beyond this node's own twelve. The neighbour `is_holder`, or may be able to get the block.
+    pub(super) fn may_exceed(&self, now: Time, is_holder: bool) -> bool {
+        let may_help = is_holder || self.is_pressing || !self.is_forged;
+        may_help && self.needs_others(now) && !self.awaits_offer(now)
+    }
+
+    /// Whether to ask holders to serve this node beyond their twelve.
+    pub(super) fn is_recovering(&self, now: Time) -> bool {
+        self.needs_others(now) && (self.is_new() || self.is_pressing || !self.is_trying_others(now))
+    }
+
+    fn needs_others(&self, now: Time) -> bool {
+        let block = &self.assembly;
+        block.lacking() > 0 && !block.is_own() && (self.is_new() || self.is_stuck(now))
+    }
+
+    /// Whether this node has had no peers for the block, and was away or wants the block by hash.
+    fn is_new(&self) -> bool {
+        !self.is_resumed && (self.assembly.born().is_none() || self.is_sought)
+    }
+
+    /// Whether the block has stopped for want of peers.
+    ///
+    /// A forged one stops on its forgeries, at all nodes and in attempt after attempt, so a stall says nothing
+    /// about the peers. Only an attempt that gets nothing at all does.
+    fn is_stuck(&self, now: Time) -> bool {
+        let block = &self.assembly;
+        let stall = block.stalled_for(now);
+        if self.is_forged && !self.is_pressing {
+            self.is_sought && block.progress_at() <= block.opened_at() && stall > LAST_STEP_AFTER
+        } else {
+            stall > STEP && (self.is_sought || !self.waits_in_line())
+        }
+    }
+
+    /// Whether a holder that this node had no place for has yet to have its [`STEP`].
+    fn is_trying_others(&self, now: Time) -> bool {
+        let block = &self.assembly;
+        let live_until = block.born().map_or(Time::ZERO, |born| born + LIVE_FOR);
+        self.passed_over_at.is_some_and(|at| now - at < STEP)
+            && now < block.progress_at().max(live_until) + LAST_STEP_AFTER
+    }
+
+    /// Whether a peer has offered a block that this node has tried before, and may still be pulling it for this node.
+    /// After a partition a whole side lacks the block, and one more neighbour on that side would be no faster.
+    fn awaits_offer(&self, now: Time) -> bool {
+        self.is_resumed
+            && self.assembly.stalled_for(now) <= STANDSTILL * 5
+            && self.peers().iter().any(|slot| self.is_offered_by(slot))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use rhizome_link::PeerId;
+    use rhizome_wire::names::Height;
+
+    use super::*;
+    use crate::backend::Ristretto;
+    use crate::fixtures::{ME, PRODUCER, at, header, neighbourhood};
+    use crate::job::BlockId;
+    use crate::neighbourhood::Neighbourhood;
+    use crate::slot::SlotSet;
+    use crate::transfer::Assembly;
+
+    const OPENED_MS: u64 = 10_000;
+
+    /// A further attempt at a block, whose twelve peers have all left. The node has three other neighbours.
+    fn full(is_forged: bool) -> (Transfer<Ristretto>, Neighbourhood) {
+        let id = BlockId { height: Height(1), attempt: 2 };
+        let block = Assembly::new(at(OPENED_MS), id, header(1, 100_000), PRODUCER);
+        let mut transfer = Transfer::new(block);
+        transfer.resume((100..112).map(PeerId).collect(), is_forged);
+        (transfer, neighbourhood(ME, &[10; 3]))
+    }
+
+    fn after(ms: u64) -> Time {
+        at(OPENED_MS + ms)
+    }
+
+    #[test]
+    fn holders_with_room_get_a_second_before_those_without_are_asked_to_serve() {
+        let (mut transfer, around) = full(false);
+        transfer.invite(after(950), 0, true, &around);
+        assert!(transfer.peers().is_empty());
+        transfer.invite(after(1050), 0, true, &around);
+        assert!(transfer.peers().contains(0));
+        assert!(!transfer.is_recovering(after(2000)));
+        assert!(transfer.is_recovering(after(2100)));
+    }
+
+    #[test]
+    fn holders_that_keep_turning_up_do_not_put_the_last_step_off_for_ever() {
+        let (mut transfer, around) = full(false);
+        for (slot, ms) in [1100, 2000, 2900].into_iter().enumerate() {
+            transfer.invite(after(ms), slot, true, &around);
+            assert!(!transfer.is_recovering(after(ms)));
+        }
+        assert!(transfer.is_recovering(after(3050)));
+    }
+
+    /// Whether a node that has sought a forged block for so long takes a thirteenth peer, and asks to be one.
+    fn waivers(ms: u64, has_moved: bool, is_holder: bool, is_pressing: bool) -> (bool, bool) {
+        let (mut transfer, around) = full(true);
+        if has_moved {
+            transfer.count_manifest(after(10), 0, Bytes::new(), &around);
+        }
+        let from = (SlotSet::from_iter([0]), is_holder.then_some(0));
+        transfer.seek(after(ms), from, is_pressing, &around);
+        (transfer.peers().contains(0), transfer.is_recovering(after(ms)))
+    }
+
+    #[test]
+    fn a_forged_block_that_comes_and_stops_gets_no_thirteenth_peer() {
+        assert_eq!(waivers(3500, true, true, false), (false, false));
+    }
+
+    #[test]
+    fn a_forged_block_of_which_nothing_comes_is_taken_from_any_holder_in_the_end() {
+        assert_eq!(waivers(2500, false, true, false), (false, false));
+        assert_eq!(waivers(3500, false, true, false), (true, true));
+        assert_eq!(waivers(3500, false, false, false), (false, true));
+    }
+
+    #[test]
+    fn a_host_that_asks_for_a_forged_block_waits_for_one_step_only() {
+        assert_eq!(waivers(1100, true, false, true), (true, true));
+    }
+}
