@@ -18,4 +18,7 @@ seed the producer also sent 3.46 times the blocks, where the test allows 3.0.
 One run of that seed was traced, in which it sent 2.76 times. The producer sends its waiting block again 0.4 s after its first link is back, when it has six of its twelve neighbours.
 That block and the next two then get 37 to 64 parity generations on demand, of 205 sources, and the block that the outage cut short is sent twice.
 Waiting for the trees to settle should save that parity, but would make late blocks later still, so it was not built.
-`blocks_of_an_outage_go_down_the_trees_on_other_seeds_too` is expected to fail.
+
+At `5781cff5` all of seeds 5 to 44 stay within the limits, but by chance: the cause is still there. Seed 31 sends the block again with four neighbours, releases all 64 parity generations for it, and begins 718 copies of its generations in all.
+With ten blocks seeds 31 to 38 send 2.36 to 2.80 times the blocks. With six, so that the chain ends with those that fell due during the outage, they send 2.73 to 3.39 times, and seeds 31 and 32 exceed the limit.
+So `blocks_of_an_outage_go_down_the_trees_before_those_have_settled` plays six and is expected to fail, and `blocks_of_an_outage_go_down_the_trees_on_other_seeds_too` holds seeds 31 to 34 to the limits with ten.

@@ -1,6 +1,7 @@
 //! Nodes that are told no rates, on lines that are slow, shared or changing.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use rhizome_lab::record::Fact;
 use rhizome_lab::report::{Report, Verdict};
@@ -294,15 +295,27 @@ fn blocks_that_were_signed_during_an_outage_go_down_the_trees_afterwards() {
     }
 }
 
+#[track_caller]
+fn assert_outages_cost_little(seeds: RangeInclusive<u64>, blocks: u64) {
+    for seed in seeds {
+        let run = play(&outage(seed, blocks), Arithmetic::Hollow, 2);
+        assert_sent_down_the_trees(&rhizome_lab::check::judge(run.records));
+    }
+}
+
+#[test]
+#[ignore = "takes a minute of CPU time; .ci/run includes it"]
+fn blocks_of_an_outage_go_down_the_trees_on_other_seeds_too() {
+    assert_outages_cost_little(31..=34, 10);
+}
+
+/// Open: see `journal/bugs/k08-cut-off-producer-is-not-busy.md`. The chain ends with the blocks that fell due
+/// during the outage, so no later ones hide their cost.
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
 #[should_panic(expected = "the producer sent too much")]
-fn blocks_of_an_outage_go_down_the_trees_on_other_seeds_too() {
-    // The seed that is known to fail comes first, which saves minutes.
-    for seed in (31..=44).chain(5..31) {
-        let run = play(&outage(seed, 10), Arithmetic::Hollow, 2);
-        assert_sent_down_the_trees(&rhizome_lab::check::judge(run.records));
-    }
+fn blocks_of_an_outage_go_down_the_trees_before_those_have_settled() {
+    assert_outages_cost_little(31..=44, 6);
 }
 
 #[test]
