@@ -29,6 +29,8 @@ Each excuse that a node accepts is a cover for an attacker, and each that it ref
   It is watched for a round trip after the request has moved, or no far withholder would be caught.
 - **The slow way takes all else**, without asking why. A neighbour must be later than the median one for three rounds. A round lasts until the neighbour is heard again, so one outage cannot fill three.
 
+A third way came later, for [a block that is too short for three rounds](bugs/turncoat-that-was-starved-keeps-its-stripes.md).
+
 A strike is a debt that fades, and more slowly each time. It ends no link, and at most half of the neighbours are suspects for it. A suspect's offers are ignored, so its stripes are pulled until they have a new parent.
 While a node has a suspect, neighbours that have never served are dear, since the next producer's trees would otherwise meet new withholders.
 

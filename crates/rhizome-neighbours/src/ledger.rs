@@ -2,7 +2,8 @@
 //!
 //! A neighbour gets a *strike* for one generation that it had, was free to send, and did not send. Every other
 //! failure has an innocent twin: a failed parent, a backlog or an outage. No excuse for those is examined. They count
-//! as *lateness*, and earn a strike only if the neighbour is later than its fellows for several rounds.
+//! as *lateness*, and earn a strike only if the neighbour is later than its fellows for several rounds, or
+//! brings nothing at all of a block that is too short to fill them.
 //!
 //! A strike sets a *debt*, which fades. See `journal/ledger.md`.
 

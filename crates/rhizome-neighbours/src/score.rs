@@ -50,6 +50,8 @@ pub enum Observation {
     Late,
     /// The peer had what was requested, was free to send it, and did not.
     Withheld,
+    /// The peer was the parent in several stripes of a short block, and others had to bring all of that.
+    Barren,
     /// The peer was neither greedy nor deaf.
     Behaved,
     /// The peer took most of the block from this node, or far more than it reports having.
@@ -68,6 +70,7 @@ impl Observation {
             Observation::Useless => "it sent too many useless frames",
             Observation::Late => "it was late more often than its fellows",
             Observation::Withheld => "it kept data back",
+            Observation::Barren => "it brought nothing of a block",
             Observation::Greedy => "it took too much",
             Observation::Deaf => "it never acknowledged a header",
             Observation::Behaved => "it behaved",
@@ -189,7 +192,7 @@ impl Scores {
                 score.ledger.record_late(now);
                 penalty
             }
-            Observation::Withheld => {
+            Observation::Withheld | Observation::Barren => {
                 score.ledger.strike(now);
                 penalty
             }

@@ -265,6 +265,32 @@ fn a_strike_needs_a_sender_that_has_the_generation_and_is_idle() {
 }
 
 #[test]
+fn a_parent_that_brings_nothing_of_a_short_block_gets_a_strike_unless_it_is_hindered() {
+    let is_struck = |generations, late, pieces, backlog_ms, now_ms| {
+        let header = header(1, BLOCK_LEN / GENERATIONS * generations);
+        let mut node = Node { now_ms, ..Node::with_header(ME, header) };
+        node.transfer.go_live(node.now(), node.now(), true, &node.around);
+        node.around.neighbours.record_backlog(PARENT, Duration::from_millis(backlog_ms));
+        node.receive(PARENT, generations - 1, pieces, false);
+        node.hear_has(NEAR, late);
+        for _ in 0..100 {
+            node.now_ms += 5;
+            node.review();
+        }
+        (0..generations).for_each(|generation| node.receive(NEAR, generation, 32, true));
+        let conduct = node.transfer.poll_conduct(node.now(), &node.around).unwrap_or_default();
+        assert!(conduct.contains(&(peer(PARENT), Observation::Late)));
+        conduct.contains(&(peer(PARENT), Observation::Barren))
+    };
+    assert!(is_struck(35, 4, 0, 0, 3000));
+    assert!(!is_struck(35, 3, 0, 0, 3000), "too few stripes");
+    assert!(!is_struck(35, 4, 1, 0, 3000), "it has sent a piece");
+    assert!(!is_struck(35, 4, 0, 8, 3000), "it has a backlog");
+    assert!(!is_struck(35, 4, 0, 0, 1000), "the link is new");
+    assert!(!is_struck(GENERATIONS, 4, 0, 0, 3000), "the ledger sees a long block");
+}
+
+#[test]
 fn a_queue_that_shows_in_the_round_trip_puts_off_a_timeout_but_not_without_limit() {
     let asks_at = |queue_ms| {
         let mut node = Node::live();

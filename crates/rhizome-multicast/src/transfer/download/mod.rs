@@ -14,6 +14,7 @@
 //! Invariants: a complete generation has no request, and a peer is sent feedback whenever a request
 //! to it is made or moved elsewhere.
 
+mod barren;
 mod feedback_timers;
 mod lag;
 mod lateness;
@@ -27,6 +28,7 @@ use rhizome_link::{Pacer, PeerId, Time};
 use rhizome_trace::{Event, Way};
 use rhizome_wire::wire::{Advertised, STRIPES, piece_wire_bytes};
 
+use self::barren::is_barren;
 use self::feedback_timers::FeedbackTimers;
 pub(super) use self::feedback_timers::Repeats;
 use self::lag::Lags;
@@ -127,6 +129,14 @@ impl Download {
     fn review_claims<B: Backend>(&mut self, view: &View<'_, B>) {
         let strike = |sender: &Neighbour| self.conduct.push((sender.id, Observation::Withheld));
         self.claims.review(view, &self.generations, strike);
+    }
+
+    fn strike_barren_parents<B: Backend>(&mut self, view: &View<'_, B>) {
+        for link @ (slot, neighbour) in view.peer_links() {
+            if is_barren(view, &self.generations, link, &self.senders[slot]) {
+                self.conduct.push((neighbour.id, Observation::Barren));
+            }
+        }
     }
 
     fn observe<B: Backend>(&mut self, view: &View<'_, B>, slot: Slot, observation: Observation) {
@@ -261,6 +271,7 @@ impl Download {
                 self.finish(view, generation);
                 if is_last {
                     self.feedback.hurry_all(view.now, Repeats::Once);
+                    self.strike_barren_parents(view);
                 }
             }
             Completion::Undone => {

@@ -1,0 +1,51 @@
+//! Finding the parents that brought nothing of a short block.
+//!
+//! Withholders that strike together starve each other. One that is starved has nothing to keep back while it is
+//! asked, so [`owed`](super::owed) misses it. A short block is also only one round of its ledger, which the next good
+//! blocks wash out. An honest relay mends its own stripes meanwhile, and nearly always brings some piece.
+
+use rhizome_wire::wire::STRIPES;
+
+use super::parent;
+use super::request::{Pending, SenderRecord};
+use crate::backend::Backend;
+use crate::neighbours::Neighbour;
+use crate::slot::Slot;
+use crate::transfer::view::{DEADLINE, SHORT, View};
+use crate::trees::Size;
+
+/// A block of up to this many generations is *short*.
+const SHORT_BLOCK: usize = 2 * STRIPES;
+/// An honest relay may well lose fewer stripes than this to one failure further up.
+const FEWEST_STRIPES: usize = 4;
+
+/// Whether a parent has timed out in several stripes and sent no piece, although nothing was seen to hinder it. It is
+/// asked once the other neighbours have brought the whole block.
+pub(super) fn is_barren<B: Backend>(
+    view: &View<'_, B>,
+    generations: &[Pending],
+    (slot, neighbour): (Slot, &Neighbour),
+    sender: &SenderRecord,
+) -> bool {
+    let sources = view.block.sources();
+    // A small block's forest has several roots to a stripe, and its requests take short cuts.
+    let is_short = sources <= SHORT_BLOCK && view.block.root().1 == Size::Large;
+    if !is_short || sender.useful > 0 || neighbour.id == view.block.producer() {
+        return false;
+    }
+    let is_failed = |&stripe: &usize| {
+        parent(view, stripe) == Some(slot) && generations[stripe].late.contains(slot)
+    };
+    // Over a new link nothing is pushed, and the peer may be catching up itself.
+    let is_hindered = view.now - neighbour.joined_at < DEADLINE * 2
+        || view.is_out(slot)
+        || neighbour.has_outages(view.now)
+        || neighbour.has_lagged(view.now, view.block.opened_at())
+        || !neighbour.backlog.is_zero()
+        || neighbour.rates.is_held_back
+        || neighbour.rates.path_limit.is_some()
+        || view.slowdown() > SHORT;
+    view.is_before_deadline()
+        && !is_hindered
+        && (0..sources.min(STRIPES)).filter(is_failed).count() >= FEWEST_STRIPES
+}
