@@ -72,7 +72,6 @@ These are the open and partly fixed bugs, worst first.
 | A third of the members, even with no stake, [can keep a new network from starting](co10-members-without-stake-stop-a-founding.md). | Found it without them, and admit them later. |
 | `cut-off`: [bad pieces that are never used can go unseen](m11-bad-pieces-go-unseen.md), and [a crash can give a polluter another batch](crash-before-a-ban-is-synced.md). | Nothing. None is used or passed on. |
 | A member beside the producer that sends undecodable pieces, or several that lie about everything, [add about 200 ms to the p99](attackers-cost-over-a-quarter.md). | Nothing. Blocks stay on time. |
-| `on-time`, `isolated`: if all expected producers relay nothing, [an unexpected one's blocks can be late](borrowed-trees-beside-sinkholes-are-late.md). | Tell the nodes of the coming producers. |
 | [Copies of session keys](admitted-session-keys-not-wiped.md) may stay in freed memory. | Turn core dumps and swap off. |
 | A hostile producer's block that most neighbours hold [can make a node unready for a tenth of a second](e02-hostile-blocks-keep-a-node-unready.md). | Let a health check fail twice before it acts. |
 | A producer that ends a stream with a longer block of other bytes, or signs two sets of manifests, [leaves no evidence](b68-faults-that-leave-no-evidence.md). | Watch for `withdrawn`, and `rhizome_producer_faults_total`. |

@@ -44,6 +44,7 @@ use self::forest::Care;
 pub use self::forest::Forest;
 use self::link_cost::{LinkCost, discount_rate, stripe_time};
 pub use self::plausibility::LONGEST_WAY_MS;
+use self::plausibility::is_too_many;
 use self::size::OwnLoad;
 pub use self::size::Size;
 pub use self::size::USUAL_TREE_DELAY_MS;
@@ -159,16 +160,34 @@ impl Trees {
         forest.is_incomplete().then_some(id)
     }
 
-    /// The nearest expected producer, unless this node has a forest of its own for its next block.
-    pub fn choose_hub(&self, roster: &Roster, draft: &Header) -> Option<Hub> {
+    /// The nearest expected producer that is [no sinkhole](Self::is_sinkhole), unless this node has a forest of its
+    /// own for its next block.
+    pub fn choose_hub(
+        &self,
+        roster: &Roster,
+        neighbours: &Neighbours,
+        draft: &Header,
+    ) -> Option<Hub> {
         let size = Size::of(draft);
         let own = self.forests.get(&(self.me, size));
         if own.is_some_and(|(_, tended_until)| self.reviewed_at < *tended_until + LIVE_FOR) {
             return None;
         }
         let climbs = |&hub: &PeerId| Some((self.forest((hub, size))?.usual_distance()?, hub));
-        let (climb_ms, hub) = self.expected.iter().filter_map(climbs).min()?;
+        let hubs = self.expected.iter().filter(|&&hub| !self.is_sinkhole((hub, size), neighbours));
+        let (climb_ms, hub) = hubs.filter_map(climbs).min()?;
         Some(Hub { key: roster.member(hub).key, climb_ms: NonZeroU16::new(climb_ms)? })
+    }
+
+    /// Whether a forest's root is a neighbour that a borrowed block may vanish into. A root's offers must be taken,
+    /// whatever its score, so it could draw the whole block. Only a pin may have too few first hops to do otherwise.
+    fn is_sinkhole(&self, id @ (root, _): ForestId, neighbours: &Neighbours) -> bool {
+        let Some((slot, neighbour)) = neighbours.iter().find(|(_, it)| it.id == root) else {
+            return false;
+        };
+        let stripes = self.forest(id).map_or(0, |forest| forest.subscriptions(slot).0);
+        self.links.get(slot).is_some_and(|link| link.is_suspect)
+            || (!neighbour.role.is_pinned() && is_too_many(stripes, self.links.len()))
     }
 
     /// Takes note of a live block that goes down the forest of `root`. While it lives, that forest
@@ -337,12 +356,12 @@ impl Trees {
 mod tests {
     use rand::SeedableRng;
     use rand::rngs::SmallRng;
-    use rhizome_overlay::{Member, Schedule};
+    use rhizome_overlay::{Member, Role, Schedule};
     use rhizome_wire::wire::{Advertised, STRIPES};
 
     use super::*;
     use crate::fixtures::{
-        ME, PRODUCER, advert, at, config, header, identity, neighbourhood, peer,
+        ME, PRODUCER, advert, at, config, header, identity, link, neighbourhood, peer,
     };
     use crate::neighbourhood::Neighbourhood;
     use crate::score::Observation;
@@ -377,6 +396,11 @@ mod tests {
                 |_| None,
                 &mut self.rng,
             )
+        }
+
+        fn hub(&self) -> Option<Hub> {
+            let Neighbourhood { trees, neighbours, .. } = &self.around;
+            trees.choose_hub(&self.config.roster, neighbours, &header(1, 1 << 20))
         }
 
         fn children_of(&self, slot: Slot) -> usize {
@@ -591,8 +615,7 @@ mod tests {
     #[test]
     fn a_producer_borrows_a_forest_that_reaches_it_until_it_has_its_own() {
         let mut node = Node::new(ME, &[20]);
-        let hub =
-            |node: &Node| node.around.trees.choose_hub(&node.config.roster, &header(1, 1 << 20));
+        let hub = Node::hub;
         assert_eq!(hub(&node), None);
         node.hear(0, offer(100));
         node.review();
@@ -603,6 +626,28 @@ mod tests {
             trees.follow_block(node.now, &node.config, &block, (ME, PRODUCER));
             assert_eq!(hub(&node).is_some(), borrows);
         }
+    }
+
+    /// Whether a node with four other neighbours borrows from one that offers it so many stripes.
+    fn borrows_from_neighbour(role: Role, stripes: usize, conduct: Observation) -> bool {
+        let mut node = Node::new(ME, &[20; 4]);
+        let slot = node.around.join(node.now, (PRODUCER, role), link(node.now, 20), [9; 32]);
+        node.around.scores.observe(node.now, PRODUCER, conduct);
+        node.around.refresh(node.now, |_| None);
+        let mut from_root = advert(Advertised::Nothing);
+        from_root.stripes[..stripes].fill(Advertised::Offer { distance: 0, hops: 0 });
+        node.around.trees.handle_advert(slot.unwrap(), from_root);
+        node.hear(0, offer(100));
+        node.review();
+        node.hub().is_some()
+    }
+
+    #[test]
+    fn a_producer_borrows_from_no_suspect_and_from_no_root_that_would_take_most_of_the_block() {
+        assert!(borrows_from_neighbour(Role::Matched, 5, Observation::Served));
+        assert!(!borrows_from_neighbour(Role::Matched, 5, Observation::Withheld));
+        assert!(!borrows_from_neighbour(Role::Matched, STRIPES, Observation::Served));
+        assert!(borrows_from_neighbour(Role::Pinned, STRIPES, Observation::Served));
     }
 
     #[test]

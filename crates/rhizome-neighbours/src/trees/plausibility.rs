@@ -67,11 +67,16 @@ impl Bounds {
     }
 }
 
+/// Whether no honest pair of nodes would have so many stripes between them, beside so many neighbours.
+pub(super) fn is_too_many(stripes: usize, neighbours: usize) -> bool {
+    neighbours >= ENOUGH_NEIGHBOURS && stripes >= TOO_MANY_STRIPES
+}
+
 /// Ignores the subtrees that a neighbour claims, if it subscribes to most stripes. It is still
 /// served, but last, and its claims go no further up the trees.
 pub(super) fn discount_subtrees(advert: &mut Advert, neighbours: usize) {
     let subscribed = advert.stripes.iter().filter(|entry| entry.is_subscription()).count();
-    if neighbours >= ENOUGH_NEIGHBOURS && subscribed >= TOO_MANY_STRIPES {
+    if is_too_many(subscribed, neighbours) {
         for entry in advert.stripes.iter_mut().filter(|entry| entry.is_subscription()) {
             *entry = Advertised::Subscription { delay: 0, size: 0 };
         }
