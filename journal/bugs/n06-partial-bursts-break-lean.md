@@ -18,5 +18,12 @@ Two refinements lost. Covering the median sample above 27 % of loss made the blo
 With bursts that lose 50 %, at a mean of 30 %, an earlier form of the rule took the p99 of 60 nodes from 864 to 990 ms.
 The margin is thin among twelve nodes: with 12 % of loss between the bursts, one of six runs of four blocks received 1.402.
 
+**A far producer.** Seed 13 of that test later received 1.418, with its producer in Sydney. First hops took bursts for narrow paths, and their tolls moved stripes in the middle of a block.
+The producer then wrote off the copies that were still on their way, and released up to 27 more generations of parity. The copies spread anyway, by pulls.
+Now, among fewer than 100 members and while most links have bursts, the copies of a sound first hop that has narrowed its grant still count: `is_slowed_by_bursts` in `transfer/seeding.rs`.
+Simulated, seed 13 receives 1.356, with the same p99, and seeds 1 to 17 receive 1.24 to 1.36. The false cuts of paths remain, as in N2.
+
+Two other ideas lost, on five seeds with such a producer. Covering 20 % of loss on the producer's links gave up to 1.417. Allowing first hops one or two more round trips gave up to 1.387, and missed the cause: none had counted as failing.
+
 **Still open.** On real processes, `audit/run.py weather` gave 1.42 and 1.45 times the blocks, where it had given 1.82. That still breaks `lean`. Three later runs on busy cores gave 1.31 to 1.40. With blocks of 8 MiB the simulator keeps the promise, on 36 further runs.
 With blocks of 1 MiB it gives 1.35 to 1.46 on four seeds, where steady loss gives 1.29 to 1.32. `small_blocks_are_lean_when_the_loss_comes_in_partial_bursts`, in `limits.rs` too, is expected to fail.

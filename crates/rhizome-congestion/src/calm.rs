@@ -58,6 +58,11 @@ impl CalmLoss {
     pub fn loss(&self) -> Option<f32> {
         self.loss
     }
+
+    /// The share of all packets that bursts have lately lost. No redundancy covers it.
+    pub fn loss_in_bursts(&self) -> f32 {
+        self.loss.map_or(0.0, |calm| mean_loss(self.samples.iter().copied()) - calm)
+    }
 }
 
 fn calm_loss(samples: &[Sample]) -> Option<f32> {

@@ -16,6 +16,7 @@ use rhizome_link::{Grant, LinkStats, Losses, Time};
 use rhizome_trace::{Decision, Quantity};
 
 use super::baseline::Baselines;
+use super::brim::Brim;
 use super::limit::{ALIKE, Effect, FLOOR, Limit, Policy, SEARCH_STEP};
 use super::peak::LAPSE;
 use super::sample::{Common, Evidence, Sample};
@@ -162,6 +163,7 @@ struct InboundLink {
 #[derive(Default)]
 pub(super) struct DownlinkControl {
     meter: Meter,
+    brim: Brim,
     /// The operator's ceiling.
     most: f64,
     /// The ceiling of the limits.
@@ -364,13 +366,15 @@ impl DownlinkControl {
         let common = Common::of(&links, self.links.len()).filter(|_| has_quorum)?;
         let rtt = median(used.map(|(.., stats)| stats.rtt))?;
         self.links.values_mut().for_each(|link| link.at_downlink_start = link.totals);
-        self.peak = self.peak.max(self.meter.arrived(now));
+        let arrived = self.meter.arrived(now);
+        self.peak = self.peak.max(arrived);
         // A trickle fills no line.
-        if self.meter.arrived(now) < FLOOR / 2.0 {
+        if arrived < FLOOR / 2.0 {
             self.meter.discard();
             return None;
         }
         let effect = self.meter.judge(now, common, rtt);
+        self.brim.update(now, arrived, effect, &mut self.meter.limit);
         for link in self.links.values_mut().filter(|_| effect == Effect::Cut) {
             link.path.limit.set_rate(link.path.limit.uncut(), "the downlink was congested");
         }

@@ -26,6 +26,7 @@
 #![allow(rustdoc::private_intra_doc_links, reason = "the comments are for those who read the code")]
 
 mod baseline;
+mod brim;
 mod calm;
 mod downlink;
 #[cfg(any(test, feature = "fixtures"))]
@@ -52,7 +53,7 @@ use rhizome_trace::{Decision, Quantity};
 
 pub use self::calm::CalmLoss;
 use self::downlink::DownlinkControl;
-use self::limit::DROPS;
+use self::limit::{DROPS, SEARCH_STEP};
 pub use self::probe::PADDING_LEN;
 pub use self::reorder::Reordering;
 use self::rival::{IdleQueues, Rivals};
@@ -309,6 +310,15 @@ impl Congestion {
     /// The rate at which a neighbour may send, if it is to have this share of the downlink.
     pub fn grant(&self, slot: Slot, share: f64) -> Option<Grant> {
         self.sets_grants.then(|| self.downlink.grant(slot, share))
+    }
+
+    /// The share of each of these grants that the downlink can take, if all senders use theirs at once.
+    ///
+    /// They may exceed its rate by a step, which its queue absorbs for as long as a round of answers lasts. Random
+    /// loss earns no more, since loss that comes in outages leaves all the packets between them.
+    pub fn share_that_fits(&self, grants: impl Iterator<Item = Grant>) -> f64 {
+        let granted: u64 = grants.map(|grant| grant.bits_per_s).sum();
+        ((1.0 + SEARCH_STEP) * self.downlink_rate() as f64 / granted as f64).min(1.0)
     }
 
     #[cfg(feature = "hostile")]

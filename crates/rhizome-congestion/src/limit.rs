@@ -250,6 +250,11 @@ impl Limit {
         self.step = self.step.min(FIRST_STEP);
     }
 
+    /// The rate is rising towards a known bottleneck, so it needs no lapse, and no step above `most_step`.
+    pub fn approach(&mut self, now: Time, most_step: f64) {
+        (self.step, self.lapses_at) = (self.step.min(most_step), now + LAPSE);
+    }
+
     /// Forgets whatever is too old. A rate that lapses rises, at least to the `usual` one.
     pub fn expire(&mut self, now: Time, usual: f64) {
         while self.strains.pop_back_if(|strain| now - strain.at > LAPSE).is_some() {}

@@ -471,7 +471,9 @@ impl<B: Backend> Multicast<B> {
         if congestion.uplink_rate() < before / 2 || congestion.is_uplink_contested() {
             self.transfers.iter_mut().for_each(Transfer::forgive_waste);
         }
-        for (peer, grant) in self.around.grants(self.transfers.demand(now)) {
+        let fears_flood = self.around.neighbours.are_all_new(now)
+            && self.transfers.iter().any(Transfer::is_hedged_in_bulk);
+        for (peer, grant) in self.around.grants(self.transfers.demand(now), fears_flood) {
             self.overlay.set_grant(peer, grant);
             self.overlay.set_congested(peer, self.around.congestion.is_uplink_congested(now));
         }

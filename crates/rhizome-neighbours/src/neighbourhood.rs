@@ -163,17 +163,33 @@ impl Neighbourhood {
     /// is split in proportion to the generations `requested` from each, so that all finish
     /// together. While none are requested, it is split by the number of stripes in which each is
     /// the parent.
+    ///
+    /// Grants add up to more than the downlink, since few senders use theirs at once. A node that `fears_flood` has
+    /// asked several for the same generations, and all may answer together. Its grants shrink to fit the downlink.
     pub fn grants(
         &self,
         requested: PerSlot<usize>,
+        fears_flood: bool,
     ) -> impl Iterator<Item = (PeerId, Option<Grant>)> {
         let mut demand = requested;
         if demand.iter().all(|&count| count == 0) {
             demand = std::array::from_fn(|slot| self.trees.subscriptions(slot).0);
         }
         let total = demand.iter().sum::<usize>().max(1) as f64;
-        self.neighbours.iter().map(move |(slot, neighbour)| {
-            (neighbour.id, self.congestion.grant(slot, demand[slot] as f64 / total))
-        })
+        let grants = move || {
+            self.neighbours.iter().map(move |(slot, neighbour)| {
+                (neighbour.id, self.congestion.grant(slot, demand[slot] as f64 / total))
+            })
+        };
+        let scale = if fears_flood {
+            self.congestion.share_that_fits(grants().filter_map(|(_, grant)| grant))
+        } else {
+            1.0
+        };
+        let scaled = move |grant: Grant| Grant {
+            bits_per_s: (grant.bits_per_s as f64 * scale) as u64,
+            ..grant
+        };
+        grants().map(move |(peer, grant)| (peer, grant.map(scaled)))
     }
 }

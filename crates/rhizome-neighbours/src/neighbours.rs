@@ -14,7 +14,7 @@ use rhizome_wire::wire::Frame;
 
 use crate::slot::{Slot, Slots};
 pub use crate::time::SILENT_AFTER;
-use crate::time::{LIVE_FOR, RUN_SLACK};
+use crate::time::{LIVE_FOR, ON_TIME, RUN_SLACK};
 use rhizome_congestion::{CalmLoss, LinkRates, Reordering};
 
 /// The greatest age that a live header is believed to have. An honest one crosses the world in
@@ -33,6 +33,8 @@ const DRAIN_TIME: Duration = Duration::from_millis(500);
 pub const QUESTIONS: u32 = 48;
 /// A link that loses so many packets in a row has had an *outage*. A steady loss of 30 % does so once in 20,000.
 const OUTAGE_PACKETS: u64 = 8;
+/// Bursts that lose a smaller share of a link's packets than this hold up few generations.
+const BURST_LOSS: f32 = 0.08;
 /// How many keepalives an idle link carries in a second.
 const KEEPALIVES: u64 = 10;
 /// The most departed neighbours that are remembered for [`DRAIN_TIME`].
@@ -134,6 +136,11 @@ impl Neighbour {
     /// The loss that a generation sent now most likely meets: on a link with bursts, the [`CalmLoss`].
     pub fn likely_loss(&self) -> f32 {
         self.rates.loss_to_cover.min(self.calm.loss().unwrap_or(1.0))
+    }
+
+    /// Whether bursts of loss, which no redundancy covers, make many of the generations that it is sent need a repair.
+    pub fn has_bursts(&self) -> bool {
+        self.calm.loss_in_bursts() > BURST_LOSS
     }
 
     /// Whether the link has had an outage within the lifetime of a block.
@@ -276,6 +283,11 @@ impl Neighbours {
             self.departed.push_front((id, now));
             self.departed.truncate(MAX_DEPARTED);
         }
+    }
+
+    /// Whether the node has gained all of its links so lately that its trees are still forming.
+    pub fn are_all_new(&self, now: Time) -> bool {
+        self.slots.values().all(|neighbour| now - neighbour.joined_at < ON_TIME)
     }
 
     /// Copies the links' estimates, which are read far more often than they change.

@@ -57,6 +57,14 @@ fn a_node_with_a_slow_line_gets_every_block_and_is_not_flooded() {
     assert!(p99(&report) < 2000.0, "{report}");
 }
 
+/// See `journal/bugs/slow-downlink-is-flooded-again.md`. On seed 1 the limit lapsed, and on 5 it took large steps.
+#[test]
+fn a_slow_downlink_that_one_block_has_filled_is_not_flooded_by_the_next() {
+    let uneven = scenario(include_str!("../../../../scenarios/uneven-bandwidth.toml"));
+    let on = |seed| Scenario { seed, nodes: 24, ..uneven.clone() };
+    crate::assert_never_broken("polite", [1, 5].map(on));
+}
+
 #[test]
 fn a_shared_ocean_path_is_not_flooded() {
     let ocean = "[[bottleneck]]\nname = 'ocean'\nroute = ['continent:europe', 'all']\nmbit = 500";

@@ -240,6 +240,11 @@ impl<B: Backend> Transfer<B> {
         self.download.senders_of(self.assembly.sources())
     }
 
+    /// Whether so many generations may come twice that the copies alone would fill a downlink's queue.
+    pub fn is_hedged_in_bulk(&self) -> bool {
+        self.download.hedges() > 2 * view::TAIL
+    }
+
     /// Whether the block's last generations have begun to arrive.
     pub fn is_ending(&self) -> bool {
         self.is_ending

@@ -373,7 +373,9 @@ impl Seeding {
             match self.first_copies[generation] {
                 Some(copy) if copy.is_written_off(view) => !copy.to.is_none_or(is_failing),
                 Some(copy) if copy.escaped_at.or(copy.spread_at).is_some() => true,
-                Some(copy) if copy.to != first_hop => false,
+                Some(copy) if copy.to != first_hop => {
+                    copy.to.is_some_and(|to| !is_failing(to) && is_slowed_by_bursts(view, to))
+                }
                 _ => !first_hop.is_none_or(is_failing),
             }
         };
@@ -471,6 +473,18 @@ fn usual_rtt_ms<B: Backend>(view: &View<'_, B>) -> f32 {
     };
     median(witnesses(view).map(|(_, neighbour)| rtt_ms(neighbour))).unwrap_or(0.0)
         + 2.0 * in_ms(view.climb())
+}
+
+/// Whether bursts of loss explain why a neighbour has lost a stripe, and has yet to pass on its copies.
+///
+/// A first hop often takes a burst for a narrow path, and its toll then moves the stripe. Its copies still get out, after
+/// their repairs. In a shallow mesh pulls bring them to everyone, so parity for them would only be received as well.
+fn is_slowed_by_bursts<B: Backend>(view: &View<'_, B>, slot: Slot) -> bool {
+    let is_narrow = |hop: &Neighbour| hop.link.grant.is_some_and(|grant| grant.is_narrow);
+    let with_bursts = view.neighbours.iter().filter(|(_, other)| other.has_bursts()).count();
+    view.members < DEEP_FROM
+        && 2 * with_bursts > view.neighbours.len()
+        && view.neighbours.get(slot).is_some_and(is_narrow)
 }
 
 #[cfg(test)]

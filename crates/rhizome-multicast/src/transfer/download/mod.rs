@@ -158,6 +158,11 @@ impl Download {
         self.generations[..count].iter().filter_map(|pending| Some(pending.request?.sender))
     }
 
+    /// How many requests stand beside a newer one for the same generation.
+    pub fn hedges(&self) -> usize {
+        self.generations.iter().map(|pending| pending.hedges.len()).sum()
+    }
+
     /// When each peer next gets feedback.
     pub fn feedback(&mut self) -> &mut FeedbackTimers {
         &mut self.feedback
