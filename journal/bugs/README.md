@@ -59,10 +59,7 @@ These are the open and partly fixed bugs, worst first.
 | A large block that is put again [may be late at nodes that have just restarted](k11-producer-is-refused-after-a-restart.md). | Nothing: it comes by catch-up. |
 | Relays that are given no position [get blocks late while too few producers are up](e01-relays-stall-without-keepers.md), and stop if most witnesses have none. One of two is too few. | Give them the position or a clock, or widen the horizon. |
 | A node that is short of CPU gets [live blocks](cp2-catch-up-starves-live-blocks.md) and [those by hash](cp6-by-hash-waits-behind-catch-up.md) late while it catches up, or [if loss begins](cp5-loss-during-a-shortage-cuts-rates.md). | Give it cores of its own. |
-| Among judges, a stream [delays its producer's other blocks](j1-declined-stream-holds-up-blocks.md) by up to 15 s, and [breaks `lean`](j4-streams-among-judges-break-lean.md). | Put such blocks whole. |
-| [A stream](j2-long-stream-is-dropped.md) or [a block](j3-large-block-stands-still.md) that needs over 4 s of the uplink stalls. | Use smaller blocks, or a faster uplink. |
-| [After 32 abandoned streams in a window](j6-streaming-stops-after-hang-ups.md), blocks go whole with no warning. | Finish those heights. |
-| With `mtu = 9000`, [a node on a lossy ordinary path](j7-narrow-path-among-jumbo-frames.md) falls ever further behind. | Choose an `mtu` that fits every path. |
+| Streams [break `lean` where about half of the nodes have judges](j4-streams-among-judges-break-lean.md). | Put such blocks whole. |
 | Messages that got 202 can be lost [just after their addressee's restart](b104-vote-is-lost-just-after-a-restart.md), or [between members that are over six relays apart](rc7-messages-between-hidden-members.md). | Repeat votes, and keep each hidden member within three pins of a public one. |
 
 ### Attacks

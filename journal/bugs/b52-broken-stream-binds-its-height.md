@@ -8,5 +8,6 @@
 
 **Why no fix is possible.** A block that begins otherwise is a second signature for the height, and anybody who kept the first has evidence against the producer. No node can know that nobody did.
 So the block must begin with those bytes, and only the client can say how they go on. It has to leave the height out, as after any 409.
+The node could sync the signed bytes and hand them back. That would help only a client that can finish a block from its bytes alone, and such a client can keep them itself.
 
-**Test.** `after_a_hang_up_the_height_takes_only_a_block_that_begins_alike` in `crates/rhizome/tests/processes/streaming.rs`. There is no expected failure, since it would contradict that test.
+**Test.** `after_a_hang_up_the_height_takes_only_a_block_that_begins_alike` in `crates/rhizome/tests/processes/streaming.rs`. `a_client_that_has_lost_the_bytes_of_a_broken_stream_fills_its_height` in `crates/rhizome-mesh/tests/mesh/streams/limits.rs` is expected to fail.

@@ -11,13 +11,15 @@
 //! - A write goes to a slot that nothing relies on. Its copies are synced in turn, so a loss of power tears only one.
 //! - A free slot has height 0 and a checksum, and the log says that the file exists before a segment leaves. So any
 //!   loss shows, and makes the directory [outdated](Start::is_outdated).
-//! - A segment counts until the ledger has a block at its height, or the floor has passed it.
+//! - A segment counts until the ledger has a block at its height, or the floor has passed it. A full file also gives
+//!   up its lowest if the node's own key has signed a later block, since no start signs below that.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::{io, slice};
 
 use bytes::{Buf, BufMut, Bytes};
+use rhizome_mesh::SignedHeader;
 use tracing::error;
 
 use super::lookup::{Lookup, unreadable};
@@ -54,6 +56,12 @@ impl Store {
             self.make_room(&mut self.log.lock())?;
         }
         longest.retain(|&height, _| self.ledger().is_unsigned(height));
+        while longest.len() + usize::from(!longest.contains_key(&segment.height)) >= SLOTS
+            && let Some(lowest) = longest.first_entry()
+            && *lowest.key() < segment.height.min(self.signed_last())
+        {
+            lowest.remove();
+        }
         let known = longest.get(&segment.height);
         if !self.ledger().is_unsigned(segment.height)
             || known.is_some_and(|(_, known)| known.len >= segment.len)
@@ -78,6 +86,18 @@ impl Store {
         *file = Some(open);
         longest.insert(segment.height, (slot, segment.clone()));
         Ok(())
+    }
+
+    /// The height of this node's highest block, or 0. A remote signer's does not count, since a roster can strike that out.
+    fn signed_last(&self) -> u64 {
+        let key = self.log.lock().label().key;
+        let has_signer = |signed: &[u8]| {
+            SignedHeader::parse(signed).is_ok_and(|header| header.fields().signer.is_some())
+        };
+        self.ledger()
+            .highest(&key)
+            .filter(|header| !has_signer(&header.signed))
+            .map_or(0, |header| header.height)
     }
 
     /// After a kill or a failed sync, what can be read of the old file may not be durable.

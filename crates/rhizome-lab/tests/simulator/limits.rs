@@ -268,7 +268,6 @@ fn a_delay_that_rises_under_load_makes_no_block_late() {
 
 /// See `journal/bugs/j3-large-block-stands-still.md`.
 #[test]
-#[should_panic(expected = "broke stable")]
 fn blocks_that_need_over_four_seconds_of_the_uplink_get_four_fifths_of_its_rate() {
     let large = scenario(
         "nodes = 4\nblocks = 3\nwarmup_s = 8\nmbit = 50\ntold = 'caps'\nlinks.loss = 0.2

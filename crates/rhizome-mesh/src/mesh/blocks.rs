@@ -100,6 +100,11 @@ impl<B: Backend> Mesh<B> {
                 let arrived = multicast.around.socket.read_through(now);
                 self.send_times.record(header.name(), arrived - (age + sender.one_way()));
             }
+            // Nothing of a stream has set out for a node that takes no segments, however old it is elsewhere.
+            let has_waited = header.fields().stream.is_some()
+                && table.lacks(header.height())
+                && !self.gate.may_stream(&header, table);
+            let born = born.map(|born| if has_waited { now } else { born });
             self.gate.handle_header(now, from, (header, born), table, multicast);
         }
     }

@@ -23,7 +23,7 @@ use rhizome_wire::names::Height;
 
 use crate::table::MAX_STREAM_AGE;
 
-/// The most heights that have a segment of this node's and no block. Further streams go whole.
+/// The most heights above this node's newest block that have a segment of its own. Further streams go whole.
 pub const MAX_BEGUN: usize = 32;
 const MAX_OPEN: usize = 16;
 /// A stream ends when it has had no new segment for this long. Relays wait twice as long.
@@ -142,12 +142,20 @@ impl Streams {
         self.begun(height).filter(|it| it.fields().stream.is_some_and(|it| it.nonce == nonce))
     }
 
-    /// The streams that have the bytes for a further segment, with that segment's note and length.
-    pub fn due(&self, width: usize) -> impl Iterator<Item = (StreamId, Bytes, usize)> {
+    /// The streams that have the bytes for a further segment, with that segment's note and length. The client has
+    /// gone on from the beginnings below the block that it `signed_last`.
+    pub fn due(
+        &self,
+        width: usize,
+        signed_last: impl Fn() -> Height,
+    ) -> impl Iterator<Item = (StreamId, Bytes, usize)> {
+        let has_room = move || {
+            self.begun.len() < MAX_BEGUN || self.begun.range(signed_last()..).count() < MAX_BEGUN
+        };
         self.open.iter().filter_map(move |(&id, supply)| {
             let signed = match &self.leaving {
                 Some(it) if it.id == id && it.hasher.is_some() && !it.is_saving => it.chunks.len(),
-                None if self.begun(id.height).is_none() && self.begun.len() < MAX_BEGUN => 0,
+                None if self.begun(id.height).is_none() && has_room() => 0,
                 _ => return None,
             };
             let (supply, each) =

@@ -96,7 +96,8 @@ impl Table {
             return None;
         }
         let distance = self.position.distance(id.height);
-        multicast.transfers.find_mut(id)?.grow(now, header.clone(), distance, &multicast.around);
+        let Multicast { transfers, around, out, .. } = multicast;
+        transfers.find_mut(id)?.grow(now, header.clone(), distance, around, &mut out.uplink);
         let Entry { header: last, state, mut segments, .. } = self.entries.remove(&key)?;
         segments.push(last);
         let segments = if header.is_segment() { segments } else { Vec::new() };

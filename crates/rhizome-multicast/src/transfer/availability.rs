@@ -37,6 +37,10 @@ pub(crate) struct Availability {
     expecting: SlotSet,
     /// Those whose offer of the block a search has taken. Even a follower is then a source of it.
     offerers: SlotSet,
+    /// Those whose newest feedback on a stream declines its segments.
+    decliners: SlotSet,
+    /// Those that were [expected](Self::expecting) to take a stream, and have declined it from the first.
+    awaiting_last: SlotSet,
     generations: Vec<Holders>,
     sources: usize,
     /// The packet number of each peer's newest feedback.
@@ -54,6 +58,8 @@ impl Availability {
             peers: SlotSet::default(),
             expecting: SlotSet::default(),
             offerers: SlotSet::default(),
+            decliners: SlotSet::default(),
+            awaiting_last: SlotSet::default(),
             generations: (0..geometry.generations()).map(holders).collect(),
             sources: geometry.sources(),
             newest: PerSlot::default(),
@@ -75,6 +81,31 @@ impl Availability {
     /// Whether a peer's feedback has covered every source, which shows that it has a stream's newest header.
     pub fn knows_all(&self, slot: Slot) -> bool {
         self.known[slot] >= self.sources
+    }
+
+    /// Takes in whether a peer's feedback declines a stream's segments, before [`Self::stop_pushing`].
+    pub fn record_declining(&mut self, slot: Slot, is_declining: bool) {
+        let is_first = self.expecting.contains(slot) && self.known[slot] == 0;
+        let is_awaiting = is_declining && (is_first || self.awaiting_last.contains(slot));
+        self.decliners.set(slot, is_declining);
+        self.awaiting_last.set(slot, is_awaiting);
+    }
+
+    pub fn is_declining(&self, slot: Slot) -> bool {
+        self.decliners.contains(slot)
+    }
+
+    /// The peers that take a streamed block as they would a whole one, under its last header.
+    pub fn awaiting_last(&self) -> SlotSet {
+        self.awaiting_last
+    }
+
+    /// Treats one of [those](Self::awaiting_last) as it would at the start of a block.
+    pub fn begin_anew(&mut self, slot: Slot) {
+        self.leave(slot);
+        self.join(slot);
+        self.expecting.insert(slot);
+        self.awaiting_last.insert(slot);
     }
 
     pub fn peers(&self) -> SlotSet {
@@ -155,6 +186,8 @@ impl Availability {
         self.peers.remove(slot);
         self.stop_pushing(slot);
         self.offerers.remove(slot);
+        self.decliners.remove(slot);
+        self.awaiting_last.remove(slot);
         self.known[slot] = 0;
         (self.newest[slot], self.complete[slot]) = (None, 0);
         for holders in &mut self.generations {

@@ -255,6 +255,14 @@ impl<B: Backend> Transfer<B> {
         self.seeding.as_ref().is_some_and(Seeding::has_got_out)
     }
 
+    /// At the producer, whether the block is still leaving for the first time, however long that takes.
+    pub fn is_leaving(&self, now: Time) -> bool {
+        self.seeding.as_ref().is_some_and(|seeding| {
+            !seeding.has_got_out()
+                && (seeding.is_getting_out(now) || self.assembly.has_just_grown(now))
+        })
+    }
+
     /// At the producer, how many generations are to be sent, parity included. Elsewhere 0.
     pub fn released(&self) -> usize {
         self.seeding.as_ref().map_or(0, Seeding::released)
@@ -323,10 +331,15 @@ impl<B: Backend> Transfer<B> {
             (first..self.assembly.generations().len())
                 .for_each(|index| self.climb(now, index, around));
         }
+        self.push_to(now, self.availability.expecting(), first, around);
+    }
+
+    /// Applies these peers' subscriptions to the generations from `first` on.
+    fn push_to(&mut self, now: Time, peers: SlotSet, first: usize, around: &Neighbourhood) {
         // A subscriber that has fallen silent may have restarted and found a full set of other
         // neighbours.
         let is_heard = |slot| around.neighbours.get(slot).is_some_and(|to| !to.is_silent(now));
-        for slot in self.availability.expecting().iter().filter(|&slot| is_heard(slot)) {
+        for slot in peers.iter().filter(|&slot| is_heard(slot)) {
             for generation in first..self.assembly.generations().len() {
                 let view = self.view(now, around);
                 if view.advertised(slot, generation).is_subscription()
@@ -628,7 +641,9 @@ impl<B: Backend> Transfer<B> {
         around: &Neighbourhood,
         uplink: &mut Uplink,
     ) -> Option<bool> {
-        if !self.admit_sender(now, slot, feedback, around) {
+        if self.is_outdated_refusal(slot, feedback)
+            || !self.admit_sender(now, slot, feedback, around)
+        {
             return None;
         }
         if !self.has_answered(slot) {
@@ -637,6 +652,9 @@ impl<B: Backend> Transfer<B> {
         }
         if !self.availability.begin_feedback(slot, number) {
             return None;
+        }
+        if self.assembly.is_growing() {
+            self.availability.record_declining(slot, feedback.is_cancellation());
         }
         if feedback.is_cancellation() {
             self.availability.stop_pushing(slot);
@@ -722,7 +740,8 @@ impl<B: Backend> Transfer<B> {
                 }
             }
             let is_behind = block.header().fields().stream.is_some() && !view.peers.knows_all(slot);
-            let needs_header = (!view.peers.has_answered(slot) || is_behind) && view.is_live();
+            let needs_header = (!view.peers.has_answered(slot) || is_behind) && view.is_live()
+                || is_behind && block.has_just_grown(now);
             if self.bystanders.poll(&view, slot, &reports, uplink.feedback_at(slot)) {
                 if needs_header {
                     let (age, header) = (block.announced_age(now), block.header().as_bytes());

@@ -28,7 +28,7 @@ use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::score::Observation;
 use crate::slot::{PerSlot, Slot, SlotSet, median};
-use crate::time::{in_ms, ms};
+use crate::time::{ON_TIME, in_ms, ms};
 
 /// A generation has spread once one in this many of the producer's neighbours has it from others.
 const WITNESS_SHARE: usize = 3;
@@ -71,6 +71,8 @@ struct FirstCopy {
     is_repeated: bool,
     /// When one in [`WITNESS_SHARE`] of the neighbours had the generation in that way.
     spread_at: Option<Time>,
+    /// It left under a segment that some neighbours declined, and needs no parity for that.
+    is_excused: bool,
 }
 
 impl FirstCopy {
@@ -108,6 +110,8 @@ pub(super) struct Seeding {
     claimed_early: Vec<SlotSet>,
     /// The source generations that no neighbour has yet reported as complete.
     unreceived: BTreeSet<usize>,
+    /// When the last of the others was first reported so.
+    received_at: Option<Time>,
     /// The block has never been out before, so all that there is of it came from here.
     is_first: bool,
 }
@@ -127,6 +131,7 @@ impl Seeding {
             judged: SlotSet::default(),
             claimed_early: vec![SlotSet::default(); geometry.generations()],
             unreceived: (0..geometry.sources()).collect(),
+            received_at: None,
             is_first,
         }
     }
@@ -156,6 +161,25 @@ impl Seeding {
         self.unreceived.is_empty()
     }
 
+    /// Whether further source generations still reach the neighbours.
+    pub fn is_getting_out(&self, now: Time) -> bool {
+        self.received_at.is_some_and(|at| now - at < ON_TIME)
+    }
+
+    /// Forgets the first copies that these neighbours have dropped unread, since they took no segment. Nor can
+    /// they have shown what became of the others, so no first hop answers for those.
+    pub fn begin_anew(&mut self, decliners: SlotSet) {
+        self.failing = SlotSet::default();
+        for first in &mut self.first_copies {
+            first.take_if(|copy| {
+                copy.to.is_some_and(|to| decliners.contains(to)) && !copy.is_repeated
+            });
+            if let Some(copy) = first {
+                (copy.to, copy.is_excused) = (None, true);
+            }
+        }
+    }
+
     pub fn leave(&mut self, slot: Slot) {
         self.failing.remove(slot);
         self.claimed_early.iter_mut().for_each(|slots| slots.remove(slot));
@@ -176,6 +200,7 @@ impl Seeding {
                     is_passed_on: false,
                     is_repeated: false,
                     spread_at: None,
+                    is_excused: false,
                 });
             }
         }
@@ -195,7 +220,9 @@ impl Seeding {
 
     /// One more neighbour says that it has all of a generation.
     pub fn handle_complete<B: Backend>(&mut self, view: &View<'_, B>, generation: usize) {
-        self.unreceived.remove(&generation);
+        if self.unreceived.remove(&generation) {
+            self.received_at = Some(view.now);
+        }
         let Some(copy) = &mut self.first_copies[generation] else { return };
         let (sent_to, early) = (view.peers.sent_to(generation), self.claimed_early[generation]);
         let others = witnesses(view)
@@ -371,6 +398,7 @@ impl Seeding {
         let gets_out = |&generation: &usize| {
             let first_hop = view.first_hop(generation);
             match self.first_copies[generation] {
+                Some(copy) if copy.is_excused => true,
                 Some(copy) if copy.is_written_off(view) => !copy.to.is_none_or(is_failing),
                 Some(copy) if copy.escaped_at.or(copy.spread_at).is_some() => true,
                 Some(copy) if copy.to != first_hop => {

@@ -111,7 +111,8 @@ impl Spread {
     /// and counts as lacking nothing. It has failed, has declined the block, or has
     /// finished and its last feedback was lost. In no case would it gain if the producer waited.
     /// One that asks and gets nothing is not idle: then the producer's own line may be what has failed.
-    /// A neighbour that has not even answered by the time that another has finished is idle too.
+    /// A neighbour that has not even answered by the time that another has finished is idle too,
+    /// and so is one that declines the segments of a stream that still grows.
     pub fn in_flight<B: Backend>(&self, view: &View<'_, B>) -> InFlight {
         // No neighbour is idle while this node is still making the block, or waiting for a core.
         let made_at = view.block.born().map_or(view.now, |_| view.block.progress_at());
@@ -120,7 +121,8 @@ impl Spread {
         let states = view.neighbours.sources().map(|(slot, neighbour)| {
             let progress = &self.0[slot];
             let is_idle = view.now - progress.heard_at.max(made_at) > patience + neighbour.link.rtt
-                || (is_out && !view.peers.has_answered(slot));
+                || (is_out && !view.peers.has_answered(slot))
+                || (view.block.is_growing() && view.peers.is_declining(slot));
             let lacking = if is_idle { 0 } else { view.block.sources() - progress.complete };
             (InFlight { lacking, taken: progress.taken(view) }, view.stakes[slot])
         });

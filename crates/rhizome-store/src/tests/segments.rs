@@ -3,7 +3,7 @@
 use super::fake_disk::{Failure, FakeDisk, Survivors};
 use super::fuzz_segments::segment;
 use super::{TestBlock, delivered, open, try_open};
-use crate::{Disk, Segment, Start};
+use crate::{Disk, Segment, Start, Store};
 
 fn found(disk: &FakeDisk) -> Vec<Segment> {
     try_open(disk).unwrap().1.segments
@@ -120,6 +120,28 @@ fn a_full_file_refuses_new_streams_and_forgets_none() {
     store.prune(1).unwrap();
     store.sign_segment(&segment(64, 1)).unwrap();
     assert_eq!(found(&disk).len(), 63);
+}
+
+#[test]
+fn a_full_file_gives_up_only_the_beginnings_below_a_block_of_its_own() {
+    let deliver = |store: &Store, height, producer: [u8; 32]| {
+        let TestBlock { mut header, bytes, manifests } = TestBlock::at(height);
+        header.signed = [&bytes[..32], &producer, &bytes[64..200]].concat().into();
+        store.deliver(&header, &[bytes], &manifests).unwrap();
+    };
+    let ((disk, mut store), own) = (delivered([]), [2; 32]);
+    for height in (1..400).step_by(2) {
+        store.sign_segment(&segment(height, 1)).unwrap();
+        store.sign_segment(&segment(height, 2)).unwrap();
+        deliver(&store, height + 1, own);
+        if height % 7 == 0 {
+            store = open(&disk);
+        }
+    }
+    deliver(&store, 600, [3; 32]);
+    let begun = (401..500).take_while(|&height| store.sign_segment(&segment(height, 1)).is_ok());
+    assert_eq!(begun.count(), 63);
+    assert!((401..464).all(|height| found(&disk).contains(&segment(height, 1))));
 }
 
 #[test]

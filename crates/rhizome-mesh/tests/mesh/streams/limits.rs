@@ -1,4 +1,4 @@
-//! Open bugs of streams and narrow paths. Each test first shows that all is well without the trigger.
+//! Streams among judges, long and abandoned ones, and narrow paths. Each test first shows that all is well without its trigger.
 
 use std::sync::Arc;
 
@@ -8,6 +8,7 @@ use super::net::{FAR, NODES, Net, OTHER, PRODUCER, Setup, USUAL, block};
 use super::{GROUP, ONE};
 
 const LARGEST: usize = 8 << 20;
+const ALL: [usize; NODES] = [0, 1, 2, 3, 4];
 const ON_TIME_MS: u64 = 1500;
 
 /// Panics with `breach` only if every seed shows it, and in other words if only some do.
@@ -18,8 +19,10 @@ fn assert_on_each_seed(breach: &str, holds: impl Fn(u64) -> bool) {
     assert_eq!(held, [true; 3], "some seeds still fail");
 }
 
-fn give_judges(net: &mut Net) {
-    net.meshes.iter_mut().for_each(|mesh| mesh.set_judge(Arc::new(|_: &Header| Admission::Relay)));
+fn give_judges(net: &mut Net, nodes: &[usize]) {
+    for &node in nodes {
+        net.meshes[node].set_judge(Arc::new(|_: &Header| Admission::Relay));
+    }
 }
 
 /// Builds these bytes evenly during `ms`.
@@ -42,7 +45,7 @@ fn ms_until_everywhere(net: &mut Net, height: Height, limit_ms: u64) -> u64 {
 fn is_on_time_beside_a_stream(seed: u64, has_judges: bool) -> bool {
     let (mut net, bytes) = (Net::with(Setup { seed, ..USUAL }), block(seed, 3_500_000));
     if has_judges {
-        give_judges(&mut net);
+        give_judges(&mut net, &ALL);
     }
     let id = net.begin(PRODUCER, ONE, &[]);
     build_during(&mut net, id, &bytes[..2_000_000], 2000);
@@ -53,7 +56,6 @@ fn is_on_time_beside_a_stream(seed: u64, has_judges: bool) -> bool {
 
 /// See `journal/bugs/j1-declined-stream-holds-up-blocks.md`.
 #[test]
-#[should_panic(expected = "the block waits for the stream")]
 fn a_stream_that_the_neighbours_decline_holds_no_other_height_back() {
     assert!(is_on_time_beside_a_stream(1, false));
     assert_on_each_seed("the block waits for the stream", |seed| {
@@ -72,16 +74,15 @@ fn early_share(seed: u64, mbit: u32) -> f64 {
 
 /// See `journal/bugs/j2-long-stream-is-dropped.md`. The stream grows at 5.2 Mbit/s.
 #[test]
-#[should_panic(expected = "the relay has lost the stream")]
 fn relays_follow_a_stream_that_needs_over_four_seconds_of_the_uplink() {
     assert!(early_share(1, 40) > 0.8);
     assert_on_each_seed("the relay has lost the stream", |seed| early_share(seed, 10) > 0.8);
 }
 
-/// The bytes that the median relay receives for each of a block's, where all have judges.
-fn received_ratio(seed: u64, is_streamed: bool) -> f64 {
+/// The bytes that the median relay receives for each of a block's, where these nodes have judges.
+fn received_ratio(seed: u64, is_streamed: bool, judges: &[usize]) -> f64 {
     let mut net = Net::with(Setup { seed, loss: 0.2, delay_ms: 70, mbit: 200, ..USUAL });
-    give_judges(&mut net);
+    give_judges(&mut net, judges);
     net.received.fill(0);
     let bytes = block(seed, LARGEST);
     if is_streamed {
@@ -98,10 +99,32 @@ fn received_ratio(seed: u64, is_streamed: bool) -> f64 {
 
 /// See `journal/bugs/j4-streams-among-judges-break-lean.md`.
 #[test]
-#[should_panic(expected = "the streamed block is not lean")]
 fn a_streamed_block_is_lean_among_judges() {
-    assert!(received_ratio(1, false) <= 1.4);
-    assert_on_each_seed("the streamed block is not lean", |seed| received_ratio(seed, true) <= 1.4);
+    assert!(received_ratio(1, false, &ALL) <= 1.4);
+    assert_on_each_seed("the streamed block is not lean", |seed| {
+        received_ratio(seed, true, &ALL) <= 1.4
+    });
+}
+
+/// See `journal/bugs/j4-streams-among-judges-break-lean.md`.
+#[test]
+#[should_panic(expected = "the streamed block is not lean")]
+fn a_streamed_block_is_lean_where_half_of_the_relays_have_judges() {
+    let mut cases = (1..=3).flat_map(|seed| [[1, 4], [2, 3]].map(|judges| (seed, judges)));
+    let is_lean = cases.all(|(seed, judges)| received_ratio(seed, true, &judges) <= 1.4);
+    assert!(is_lean, "the streamed block is not lean");
+}
+
+/// See `journal/bugs/b52-broken-stream-binds-its-height.md`.
+#[test]
+#[should_panic(expected = "the height stays empty")]
+fn a_client_that_has_lost_the_bytes_of_a_broken_stream_fills_its_height() {
+    let mut net = Net::new(0.0);
+    let id = net.begin(PRODUCER, ONE, &block(1, 2 * GROUP));
+    net.run(250);
+    net.call(PRODUCER, |mesh, now| mesh.abort_stream(now, id));
+    net.publish(PRODUCER, ONE, &block(2, 3 * GROUP));
+    assert!(ms_until_everywhere(&mut net, ONE, ON_TIME_MS) <= ON_TIME_MS, "the height stays empty");
 }
 
 fn streams_after(hang_ups: u64) -> bool {
@@ -124,7 +147,6 @@ fn streams_after(hang_ups: u64) -> bool {
 
 /// See `journal/bugs/j6-streaming-stops-after-hang-ups.md`.
 #[test]
-#[should_panic(expected = "nothing leaves early any more")]
 fn a_producer_still_streams_after_32_hang_ups() {
     assert!(streams_after(31));
     assert!(streams_after(32), "nothing leaves early any more");
@@ -152,7 +174,6 @@ fn is_on_time_behind(seed: u64, mtu: usize, path_mtu: usize) -> bool {
 
 /// See `journal/bugs/j7-narrow-path-among-jumbo-frames.md`.
 #[test]
-#[should_panic(expected = "the node on the narrow path is late")]
 fn a_node_on_an_ordinary_lossy_path_is_on_time_among_jumbo_frames() {
     assert!(is_on_time_behind(1, 1500, 1280));
     assert_on_each_seed("the node on the narrow path is late", |seed| {

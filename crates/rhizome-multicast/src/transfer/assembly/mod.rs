@@ -103,6 +103,8 @@ pub struct Assembly<B: Backend> {
     faults: usize,
     opened_at: Time,
     progress_at: Time,
+    /// When a stream's newest header came, unless that is its first.
+    grew_at: Option<Time>,
     /// When each complete generation became so, in that order.
     completions: Vec<Time>,
     starved_for: Duration,
@@ -133,6 +135,7 @@ impl<B: Backend> Assembly<B> {
             faults: 0,
             opened_at: now,
             progress_at: now,
+            grew_at: None,
             completions: Vec::new(),
             starved_for: Duration::ZERO,
         }
@@ -148,6 +151,17 @@ impl<B: Backend> Assembly<B> {
         self.generations.extend(added.map(Generation::new));
         self.reports.resize(geometry.generations(), RankReport::default());
         (self.header, self.sources, self.progress_at) = (header, geometry.sources(), now);
+        self.grew_at = Some(now);
+    }
+
+    /// The stream's generations have yet to leave, so it is as new as a block that is put whole.
+    pub(super) fn begin_anew(&mut self, now: Time) {
+        (self.born, self.starved_for) = (Some(now), Duration::ZERO);
+    }
+
+    /// Whether a stream has just grown. One that has had over [`LIVE_FOR`] of its producer's uplink is no longer live then.
+    pub fn has_just_grown(&self, now: Time) -> bool {
+        self.grew_at.is_some_and(|at| now - at < LIVE_FOR / 2)
     }
 
     /// Whether the newest header is a segment, so that more generations will follow.

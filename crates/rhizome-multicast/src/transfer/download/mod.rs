@@ -641,5 +641,7 @@ impl Download {
 
 /// The parent in a generation's stripe, if it takes part in this block.
 fn parent<B: Backend>(view: &View<'_, B>, generation: usize) -> Option<Slot> {
-    view.forest?.parent(generation % STRIPES).filter(|&slot| view.peers.peers().contains(slot))
+    let awaits_last = |slot| view.block.is_growing() && view.peers.awaiting_last().contains(slot);
+    let parent = view.forest?.parent(generation % STRIPES);
+    parent.filter(|&slot| view.peers.peers().contains(slot) && !awaits_last(slot))
 }
