@@ -1,6 +1,6 @@
 # Twelve peers for a block, for as long as it is kept
 
-> **Partly superseded:** what frees a place, and who is pushed to (see [unasked pieces](unasked-pieces.md)).
+> **Partly superseded:** what frees a place, and who is pushed to (see [unasked pieces](unasked-pieces.md)), and when the limit is waived (see [K9](bugs/k09-more-than-twelve-peers.md#the-waiver-in-steps)).
 
 **A block has one set of twelve peers, which lasts while the window lists the block. `Transfer::admit` is the only way into it.** The
 promise's own exception, a replacement after a fault, is now said on the wire and no longer guessed from the block's age.
