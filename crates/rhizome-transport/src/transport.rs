@@ -48,7 +48,7 @@ impl<H: Host> Transport<H> {
     /// [horizon](Roster::with_horizon) wait, so no producer can stall another with its future turns.
     ///
     /// Call it after every start, with 0 if the consensus does not know yet. Until that has caught up,
-    /// blocks are fetched by the position of most neighbours. A single producer needs none.
+    /// blocks are fetched by what the producers' hosts have said. A single producer needs none.
     pub fn set_position(&self, height: impl Into<Height>) {
         let height = height.into();
         self.remote().tell(move |driver| driver.mesh.set_position(driver.now(), height));
