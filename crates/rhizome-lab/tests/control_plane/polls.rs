@@ -997,15 +997,19 @@ fn nor_is_it_ready_once_that_term_has_begun() {
 
 /// Node 1 is the only public member of four.
 fn with_one_public(retain_blocks: usize) -> Net {
-    let mut all = members(4, 1);
-    let hidden = [0, 2, 3];
-    hidden.into_iter().for_each(|node| all[node].address = MemberAddress::default());
-    let mut net = Net::new(4, roster(all, TURNS));
+    with_one_public_and_windows(&[retain_blocks; 4])
+}
+
+fn with_one_public_and_windows(windows: &[usize]) -> Net {
+    let mut all = members(windows.len(), 1);
+    let hidden = (0..windows.len()).filter(|&node| node != 1);
+    hidden.clone().for_each(|node| all[node].address = MemberAddress::default());
+    let mut net = Net::new(windows.len(), roster(all, TURNS));
     for node in hidden {
         net.nodes[1].config.pins.push(Pin::of(&identity(node), MemberAddress::default()));
         net.nodes[node].config.pins.push(pin(1));
     }
-    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = retain_blocks);
+    net.nodes.iter_mut().zip(windows).for_each(|(node, &kept)| node.config.retain_blocks = kept);
     net.start_all();
     net
 }
@@ -1035,4 +1039,16 @@ fn a_member_without_an_epoch_counts_the_older_blocks_that_it_has_yet_to_copy() {
         assert!(net.run_until(60_000, |net| net.is_ready(node) && lacked(net) == 0));
         assert_eq!(net.undelivered(node, (1..800).step_by(2)), 0, "at node {node}");
     }
+}
+
+#[test]
+fn so_it_does_if_most_of_its_pins_have_shorter_windows() {
+    let mut net = with_one_public_and_windows(&[1000, 1000, 128, 128, 128]);
+    crate::custody::confirm_all(&mut net, 1..=600);
+    net.run(15_000);
+    net.wipe(1);
+    net.start(1);
+    let lacked = |net: &Net| net.nodes[1].mesh.as_ref().unwrap().older_blocks_lacked();
+    assert!(net.run_until(60_000, |net| net.is_ready(1) && lacked(net) == 0));
+    assert_eq!(net.undelivered(1, 1..=600), 0);
 }

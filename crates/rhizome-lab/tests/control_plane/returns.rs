@@ -345,3 +345,34 @@ fn a_witness_that_has_put_off_the_winner_neither_refutes_it_nor_vouches_for_the_
     net.run(30_000);
     assert!(!net.confirm(1, 1).is_safe());
 }
+
+#[test]
+fn witnesses_that_are_restored_with_their_hosts_vouch_for_nothing_that_the_others_have_pruned() {
+    let mut net = Net::new(6, staked(6, 2..6));
+    net.nodes[2..].iter_mut().for_each(|node| node.config.retain_blocks = 32);
+    net.start_all();
+    let confirm = |net: &mut Net, heights: std::ops::RangeInclusive<u64>| {
+        for height in heights {
+            net.tell(0..6, height);
+            confirm_all(net, [height]);
+        }
+        net.run(3000);
+    };
+    confirm(&mut net, 1..=10);
+    let backups = [2, 3].map(|node| (node, net.nodes[node].disk.clone()));
+    [1, 5].into_iter().for_each(|node| net.stop(node));
+    confirm(&mut net, 11..=200);
+    for (node, disk) in [(5, net.nodes[5].disk.clone())].into_iter().chain(backups) {
+        net.nodes[node].disk = disk;
+        net.start(node);
+        net.tell([node], 10);
+        assert!(net.run_until(60_000, |net| is_healthy(net, node)));
+    }
+    net.start(1);
+    net.tell([1], 10);
+    net.run(10_000);
+    assert_eq!(put(&mut net, 1, 11).unwrap_err(), "TooOld");
+    assert!((2..6).all(|node| net.request(node, 100) != "404"));
+    net.tell(0..6, 201);
+    confirm_all(&mut net, [201]);
+}

@@ -72,6 +72,13 @@ pub(super) struct Rest {
     pub is_bare: bool,
 }
 
+pub(super) enum Conclusion {
+    /// It syncs these limits. A new witness is then in office, and one that returns concludes again.
+    Limits(Limits),
+    /// It is back in office with the limits that it has.
+    Returned,
+}
+
 impl Copy {
     pub fn new(now: Time, stamp: u64, floor: Height, legacy: Option<Legacy>) -> Copy {
         let survey = Survey::new(stamp, floor.plus(1)..=Height::MAX);
@@ -188,13 +195,13 @@ impl Copy {
         self.rest.is_some()
     }
 
-    /// The candidate's limits, if it can take office now.
+    /// What the candidate is to do, once it has copied enough.
     pub fn conclude(
         &mut self,
         now: Time,
         candidate: &Candidate<'_>,
         table: &Table,
-    ) -> Option<Limits> {
+    ) -> Option<Conclusion> {
         let roster = table.roster();
         let sheets = self.survey.sheets().map(|(member, sheet)| (roster.member(member).key, sheet));
         let sheets: BTreeMap<_, _> = sheets.filter(|(key, _)| roster.find(key).is_some()).collect();
@@ -257,7 +264,15 @@ impl Copy {
         // While the sheets are renewed, the blocks of the last ones go on coming.
         self.owed = owed.into_iter().map(|(_, owed)| owed).min_by_key(|owed| owed.count)?;
         if is_returning {
-            return (!done.is_empty()).then(|| candidate.limits.clone());
+            let (way, old) = (*done.first()?, candidate.limits);
+            let unknown =
+                if self.rest.is_some() { Spans::NONE } else { unknowable(&sources(way), table) };
+            if unknown.highest().is_none() {
+                return Some(Conclusion::Returned);
+            }
+            let all = unknown.highest_first().chain(old.closed.highest_first());
+            return (has_heard_all || waited >= LISTEN_FOR)
+                .then(|| Conclusion::Limits(Limits::new(all, &old.bound, table)));
         }
         let closings = done.into_iter().map(|way| Closing::of(&sources(way), table));
         let Closing { closed, bound, unattested } =
@@ -274,9 +289,30 @@ impl Copy {
             shut.insert(Height(1)..=Height(epoch.genesis.above));
             bound.extend(old.bound.without(&closed).highest_first());
             let all = [&closed, &old.closed, &shut].into_iter().flat_map(Spans::highest_first);
-            Limits::new(all, &bound.without(&shut), table)
+            Conclusion::Limits(Limits::new(all, &bound.without(&shut), table))
         })
     }
+}
+
+/// The open heights at which a returning witness can no longer learn what it has vouched for: its disk had no block there,
+/// and too many sources have pruned or closed them. Its own watermark need never pass them, as a position may hold that back.
+fn unknowable(sources: &Sources<'_>, table: &Table) -> Spans {
+    let blind = Vec::from_iter(sources.sheets.iter().map(|(key, sheet)| {
+        let heights = sheet.closed.highest_first().chain([Height::ZERO..=sheet.floor]);
+        (*key, Spans::covering(heights.collect()))
+    }));
+    let blind = spans::listed_by(&blind, |is_blind| !sources.is_enough(&|key| !is_blind(key)));
+    let delivered = table.newest_first().filter(|entry| entry.is_delivered);
+    let inherited = table.inherited.newest_first().map(|block| block.header.height());
+    // A liar must not have coming heights closed.
+    let newest = delivered.clone().map(|entry| entry.height()).chain(inherited).max();
+    let coming = newest.unwrap_or(Height::ZERO).plus(1)..=Height::MAX;
+    let known = (delivered.filter(|entry| entry.is_recovered))
+        .map(|entry| table.promised_previous(entry).plus(1)..=entry.height());
+    blind
+        .without(&Spans::from_iter([Height::ZERO..=table.floor(), coming]))
+        .without(&sources.candidate.limits.closed)
+        .without(&known.collect())
 }
 
 /// The heights that a witness has to close if it takes office now.

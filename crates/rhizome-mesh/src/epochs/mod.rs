@@ -44,7 +44,7 @@ use rhizome_wire::spans::Spans;
 use rhizome_wire::wire::{Digest, Frame, Names, Phase, Post};
 
 use self::bearings::Bearings;
-use self::copy::{Copy, Rest};
+use self::copy::{Conclusion, Copy, Rest};
 pub use self::epoch::Epoch;
 use self::epoch::NONE;
 pub(crate) use self::estate::Owed;
@@ -694,13 +694,13 @@ impl Epochs {
         let concluded = copy.conclude(now, &candidate, own.table);
         self.refuted.extend(copy.take_refuted());
         match concluded {
-            Some(_) if post.phase == Phase::Returning => {
+            Some(Conclusion::Returned) => {
                 self.is_returning = false;
                 if !copy.keep_rest(&candidate, own.table) {
                     return self.copy = None;
                 }
             }
-            Some(limits) => {
+            Some(Conclusion::Limits(limits)) => {
                 return self.save(now, Record { phase: Phase::InOffice, limits, ..record.clone() });
             }
             None => {}

@@ -66,11 +66,14 @@ impl<B: Backend> Mesh<B> {
 
     /// An error while neighbours may hold a block at this height whose header has yet to come.
     pub fn has_heard_of(&self, height: Height) -> Result<(), NotReady> {
-        let is_coming = self.table.lacks(height)
+        let is_coming = self.awaits_header(height) && self.inventories.may_be_widely_held(height);
+        if is_coming { Err(NotReady::CatchingUp { missing: 1 }) } else { Ok(()) }
+    }
+
+    fn awaits_header(&self, height: Height) -> bool {
+        self.table.lacks(height)
             && height > self.table.floor()
             && self.gate.may_admit(height).is_none()
-            && self.inventories.may_be_widely_held(height);
-        if is_coming { Err(NotReady::CatchingUp { missing: 1 }) } else { Ok(()) }
     }
 
     /// At a node with no epoch: about how many blocks of its window it has yet to fetch. The newest are left out, since
@@ -82,10 +85,10 @@ impl<B: Backend> Mesh<B> {
         // The height below a listed one stands for any page that is missing there.
         let listed = self.inventories.all_listed().flat_map(|height| [height, height.below()]);
         let heights = BTreeSet::from_iter(listed).into_iter().rev();
-        let held = heights.filter(|&height| self.inventories.may_be_widely_held(height));
+        let held = heights.filter(|&height| self.inventories.may_be_widely_kept(height));
         let is_lacked = |&height: &Height| match self.table.listed(height) {
             Some(entry) => entry.is_lacking() && entry.is_awaited(),
-            None => self.has_heard_of(height).is_err(),
+            None => self.awaits_header(height),
         };
         held.take(self.table.retain()).skip(READY_WINDOW).filter(is_lacked).count()
     }

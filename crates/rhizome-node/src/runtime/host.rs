@@ -43,6 +43,8 @@ pub struct NodeHost {
     pub chain: Chain,
     objection: Objection,
     stall: Stall,
+    /// What the mesh's settings gave in the last turn.
+    room_to_abandon: usize,
     /// What [`Chain::is_outdated`] said in the last turn.
     is_outdated: bool,
     /// The callers who wait for copies, of as many blocks as `chain` waits for.
@@ -67,6 +69,7 @@ impl NodeHost {
             chain,
             objection,
             stall,
+            room_to_abandon: usize::MAX,
             is_outdated: false,
             confirming,
         }
@@ -106,6 +109,15 @@ impl NodeHost {
         driver.host.words.retain(|caller| !caller.is_closed());
         driver.host.words.push(synced);
         driver.host.answer_words();
+    }
+
+    fn check_room(&self) -> Result<(), String> {
+        if self.shared.store.has_room_to_abandon(self.room_to_abandon) {
+            return Ok(());
+        }
+        Err("blocks that were never confirmed, and may exist only here, fill their room; fetch those that you need \
+             by hash and delete their marks `blocks/*.abandoned`, or raise `retain_blocks`"
+            .into())
     }
 
     pub(super) fn answer_words(&mut self) {
@@ -251,7 +263,8 @@ impl Host for NodeHost {
         let (damaged, reads_waiting) = (store.damaged(), reader.waiting());
         let (live_bytes_waiting, catch_up_bytes_waiting) =
             (live.waiting_bytes(), catch_up.waiting_bytes());
-        let file_errors = store.file_errors();
+        let mut file_errors = store.file_errors();
+        file_errors.extend(self.check_room().err());
         let ledger = store.ledger();
         Holdings {
             delivered: ledger.seq(),
@@ -278,14 +291,7 @@ impl Host for NodeHost {
     ) -> Result<(), PublishError> {
         self.objection.readiness().map_err(PublishError::NotReady)?;
         self.chain.check_signing(now, mesh, call.height, call.may_leap)?;
-        if self.shared.store.has_room_to_abandon(mesh.config().room_to_abandon()) {
-            return Ok(());
-        }
-        Err(PublishError::NotReady(NotReady::Disk(
-            "blocks that were never confirmed, and may exist only here, fill their room; fetch those that you need \
-             by hash and delete their marks `blocks/*.abandoned`, or raise `retain_blocks`"
-                .into(),
-        )))
+        self.check_room().map_err(|why| PublishError::NotReady(NotReady::Disk(why)))
     }
 
     fn handle_accepted(&mut self, height: Height, bytes: Bytes) {
@@ -302,6 +308,7 @@ impl Host for NodeHost {
     fn handle_timeout(&mut self, now: Time, mesh: &mut Mesh) {
         self.alarms.retain(|(at, alarm)| now < *at && !alarm.is_closed());
         self.beginnings.handle_timeout(now, mesh);
+        self.room_to_abandon = mesh.config().room_to_abandon();
         self.shared.notes.places.set_most(mesh.config().places_for_files());
         self.checks.handle_timeout(now, mesh, &self.shared);
         self.denials.handle_timeout(now, mesh);

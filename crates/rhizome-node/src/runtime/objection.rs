@@ -17,12 +17,23 @@ use crate::{Config, NotReady};
 
 /// Keeps this node's own unconfirmed blocks at these heights beside the window. The mesh guards no disowned block, and
 /// the witnesses may close its height without ever having seen it.
-pub fn keep_unconfirmed(config: &Config, store: &Store, disowned: &[u64]) -> io::Result<()> {
+pub fn keep_unconfirmed(
+    config: &Config,
+    store: &Store,
+    disowned: &[u64],
+    released: u64,
+) -> io::Result<()> {
     let names = {
         let (ledger, me) = (store.ledger(), config.identity.key());
-        let headers = disowned.iter().filter_map(|&height| ledger.own(height));
-        let own = headers.filter(|header| header.producer() == Some(me));
-        Vec::from_iter(own.map(|header| header.name()).filter(|&name| !ledger.is_confirmed(name)))
+        let own = |height| ledger.own(height).filter(|header| header.producer() == Some(me));
+        let mut all = ledger.heights().filter_map(own);
+        let first = all.find(|header| ledger.is_confirmed(header.name()));
+        // The log of 0.4.0 has no confirmations. For its blocks, the height up to which they were released stands in.
+        let unlogged = released.min(first.map_or(u64::MAX, |header| header.height));
+        let headers = disowned.iter().filter(|&&at| at > unlogged).filter_map(|&at| own(at));
+        Vec::from_iter(
+            headers.map(|header| header.name()).filter(|&name| !ledger.is_confirmed(name)),
+        )
     };
     let room = config.for_transport().for_mesh().room_to_abandon();
     names.into_iter().try_for_each(|name| store.keep_abandoned(name, false, room))
