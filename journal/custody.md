@@ -46,6 +46,8 @@ So the survey now goes on while the witness serves, for those heights alone. Fur
 
 To stay out of office meanwhile would stop a chain of four whenever one is down and another restarts. We also tried to rank a height's blocks, and let the likeliest get receipts. Among three, the loser that a restored witness had just delivered then outranked the winner. So any inherited rival now withholds the receipt.
 
+A return also [closes](bugs/ma3-restored-witnesses-confirm-a-pruned-height.md) the heights that its sources have pruned and its disk lacked. We first left those to the watermark, which a position can hold back for good.
+
 ## Ended epochs
 
 A roster's `genesis` line ends every earlier epoch, at once and whatever the disk says.

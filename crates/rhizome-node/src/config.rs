@@ -126,8 +126,8 @@ pub struct Config {
     /// producer's [witnesses](Roster::wish) must in any case, so a higher number never means fewer copies.
     /// With 0 there are no witnesses: a lost disk can then lose a confirmed block, and confirm its height again.
     pub publish_copies: usize,
-    /// Whether a producer refuses a `publish_copies` of up to 2 that it could never meet, as it does a higher one. Settings
-    /// that give the number do. The default must suit a network of two.
+    /// Whether a producer refuses a `publish_copies` of up to 2 that it could never meet, as it does a higher one, and never
+    /// settles for one copy among three nodes. Settings that give the number do. The default must suit a network of two.
     pub insists_on_copies: bool,
     /// Threads for checking, decoding and committing.
     pub workers: usize,

@@ -1,13 +1,14 @@
 //! Directories that earlier releases wrote. `tests/formats/make.sh` says how.
 #![cfg(test)]
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
 use rhizome_mesh::{BlockHash, BlockName, Height, Identity, Origin};
-use rhizome_node::{BlockError, Config, Entry, Layout, Node, Opening};
+use rhizome_node::{BlockError, Config, Entry, Layout, Node, Opening, Roster, Schedule};
 use rhizome_store::{Directory, Label, RECORDS_KEPT, Store};
 
 const BLOCKS: &str = "blocks";
@@ -105,9 +106,14 @@ async fn is_served(fixture: &str) {
 }
 
 fn origin_of(config: &Config) -> Origin {
+    with_store(config, |_, origin| origin)
+}
+
+fn with_store<T>(config: &Config, visit: impl FnOnce(&Store, Origin) -> T) -> T {
     let label = Label::new(config.roster.network_id(), config.identity.key());
     let (directory, _lock) = Directory::lock(&config.data_dir).unwrap();
-    Store::open(directory, label, RECORDS_KEPT, [0; 32]).unwrap().1.origin
+    let (store, found) = Store::open(directory, label, RECORDS_KEPT, [0; 32]).unwrap();
+    visit(&store, found.origin)
 }
 
 #[tokio::test]
@@ -173,4 +179,22 @@ async fn blocks_of_formats_1_to_4_are_served_by_hash_to_a_node_with_an_empty_dis
     };
     let all = async { tokio::join!(is_served("1"), is_served("3"), is_served("4")) };
     tokio::time::timeout(Duration::from_secs(60), all).await.unwrap();
+}
+
+/// Old logs have no confirmations.
+#[tokio::test]
+async fn a_start_that_disowns_blocks_abandons_only_those_that_the_old_release_had_not_released() {
+    let dir = tempfile::tempdir().unwrap();
+    let [mut config, _] = lay_out("7", dir.path());
+    with_store(&config, |store, _| store.remember_released(4).unwrap());
+    let mut members = Vec::from_iter(config.roster.public_members().cloned());
+    members.iter_mut().filter(|it| it.producer).for_each(|it| it.first_height = Some(100));
+    config.roster = Roster::new("old", 1500, 16 << 20, Schedule::Any, members).unwrap().into();
+    let blocks = config.data_dir.join(BLOCKS);
+    Node::start(config).unwrap().stop().await;
+    let names = fs::read_dir(blocks).unwrap().map(|file| file.unwrap().file_name());
+    let marks = names.filter_map(|name| {
+        name.to_str()?.strip_suffix(".abandoned")?.split_once('-')?.0.parse().ok()
+    });
+    assert_eq!(BTreeSet::<u64>::from_iter(marks), [5, 6].into());
 }

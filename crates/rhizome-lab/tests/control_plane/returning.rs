@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 use std::num::NonZeroU64;
+use std::sync::Arc;
 
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{Height, MemberAddress, NotReady, Positions, Schedule};
+use rhizome_mesh::{Admission, Header, Height, MemberAddress, NotReady, Positions, Schedule};
 
 use crate::net::{Net, TURNS, bytes, identity, members, pin, roster};
 use crate::{chain, range};
@@ -483,6 +484,24 @@ fn a_follower_that_was_away_for_less_than_a_long_window_loses_nothing() {
     net.run(20_000);
     assert!(net.is_ready(4) && net.undelivered(4, 450..=1300) == 0);
     assert_eq!(net.nodes[4].disk.gaps, [], "the follower has lost blocks that its pin held");
+}
+
+#[test]
+fn headers_that_a_judge_refuses_hide_no_older_block_of_a_long_window() {
+    let mut net = Net::new(5, roster(members(4, 1), TURNS));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 700);
+    crate::pins::link(&mut net, 4, 1);
+    net.start_all();
+    net.stop(4);
+    chain(&mut net, 1..=600, 20, &[]);
+    net.start(4);
+    let verdict = |header: &Header| match header.height.0 % 2 {
+        0 => Admission::Ignore,
+        _ => Admission::Relay,
+    };
+    net.mesh(4).set_judge(Arc::new(verdict));
+    net.run_until(60_000, |net| net.undelivered(4, (1..600).step_by(2)) == 0);
+    assert_eq!(net.undelivered(4, (1..600).step_by(2)), 0);
 }
 
 /// The follower's line is over ten times as fast as either chain.

@@ -362,6 +362,7 @@ fn witnesses_that_are_restored_with_their_hosts_vouch_for_nothing_that_the_other
     let backups = [2, 3].map(|node| (node, net.nodes[node].disk.clone()));
     [1, 5].into_iter().for_each(|node| net.stop(node));
     confirm(&mut net, 11..=200);
+    net.run(15_000);
     for (node, disk) in [(5, net.nodes[5].disk.clone())].into_iter().chain(backups) {
         net.nodes[node].disk = disk;
         net.start(node);

@@ -1,5 +1,6 @@
 //! Catching up, and being up to date.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use rand::seq::IteratorRandom;
@@ -291,9 +292,10 @@ impl<B: Backend> Mesh<B> {
             } else {
                 // Early headers that wait for a place must not keep out those that the position has passed.
                 let passed = lowest.min(table.position().reached().plus(1));
+                let takes_passed = LazyCell::new(|| gate.takes_older(slot, passed, table));
+                let takes_others = LazyCell::new(|| gate.takes_older(slot, lowest, table));
                 let wants = |height| {
-                    let below = if height < passed { passed } else { lowest };
-                    table.lacks(height) && gate.takes_older(slot, height, below)
+                    is_news(&height) && if height < passed { *takes_passed } else { *takes_others }
                 };
                 inventories.backlists().poll_request(slot, wants, rng)
             };

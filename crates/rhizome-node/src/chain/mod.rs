@@ -90,6 +90,8 @@ pub struct Chain {
     ended: VecDeque<Confirmation>,
     confirmed: VecDeque<BlockName>,
     askers: Askers,
+    /// See [`crate::Config::insists_on_copies`].
+    pub(crate) insists_on_copies: bool,
 }
 
 impl Chain {
@@ -110,6 +112,7 @@ impl Chain {
             ended,
             confirmed,
             askers,
+            insists_on_copies: false,
         }
     }
 
@@ -238,7 +241,13 @@ impl Chain {
             now,
             mesh,
             &self.witnesses,
-            Call { name, may_have_used, was_confirmed, was_left_behind },
+            Call {
+                name,
+                may_have_used,
+                was_confirmed,
+                was_left_behind,
+                insists: self.insists_on_copies,
+            },
         );
         self.end_waits(now, mesh);
     }
@@ -443,7 +452,13 @@ impl Chain {
         self.unattended.retain(|height| heights.contains(&height));
         for name in names {
             let may_have_used = self.recall.may_have_used(name.height, &self.witnesses);
-            let call = Call { name, may_have_used, was_confirmed: false, was_left_behind: false };
+            let call = Call {
+                name,
+                may_have_used,
+                was_confirmed: false,
+                was_left_behind: false,
+                insists: self.insists_on_copies,
+            };
             self.unattended.confirm(now, mesh, &self.witnesses, call);
         }
         self.unattended.handle_timeout(now, mesh, &self.witnesses);

@@ -345,6 +345,16 @@ fn a_producer_is_refused_more_copies_than_its_pins_and_witnesses_could_give() {
 }
 
 #[test]
+fn three_nodes_do_not_settle_for_one_copy_if_the_settings_ask_for_two() {
+    let mut network =
+        Network::laid_out(3, |layout| layout.nodes[0].settings.publish_copies = Some(2));
+    network.nodes.iter_mut().for_each(Node::start);
+    network.spread([1]);
+    network.nodes[2].kill();
+    network.nodes[0].put(2, &block(2)).assert_error(503, "unconfirmed");
+}
+
+#[test]
 fn two_copies_are_refused_in_a_network_of_two_only_if_the_settings_ask_for_them() {
     let network = Network::laid_out(2, |layout| layout.nodes[0].settings.publish_copies = Some(2));
     let check = ["config", "check", "--config", network.nodes[0].files.config.to_str().unwrap()];
