@@ -21,7 +21,8 @@ The margin is thin among twelve nodes: with 12 % of loss between the bursts, one
 **A far producer.** Seed 13 of that test later received 1.418, with its producer in Sydney. First hops took bursts for narrow paths, and their tolls moved stripes in the middle of a block.
 The producer then wrote off the copies that were still on their way, and released up to 27 more generations of parity. The copies spread anyway, by pulls.
 Now, among fewer than 100 members and while most links have bursts, the copies of a sound first hop that has narrowed its grant still count: `is_slowed_by_bursts` in `transfer/seeding.rs`.
-Simulated, seed 13 receives 1.356, with the same p99, and seeds 1 to 17 receive 1.24 to 1.36. The false cuts of paths remain, as in N2.
+Simulated, seed 13 receives 1.356, with the same p99, and seeds 1 to 17 receive 1.24 to 1.36. On 20 fresh seeds with a producer in Sydney, the mean fell from 1.361 to 1.339 and the most from 1.398 to 1.364.
+That cost time: their mean p99 rose from 953 to 978 ms. The false cuts of paths remain, as in N2.
 
 Two other ideas lost, on five seeds with such a producer. Covering 20 % of loss on the producer's links gave up to 1.417. Allowing first hops one or two more round trips gave up to 1.387, and missed the cause: none had counted as failing.
 
