@@ -22,6 +22,8 @@ The table has what each of four relays received of 8 MiB, in virtual time at 20 
 | And the push | 1.24 to 1.32 | 1.48 to 1.92 | 1.56 to 1.77 |
 | All of the above | 1.24 to 1.30 | 1.36 to 1.56 | 1.34 to 1.51 |
 
+On three overloaded cores the first case gave 1.26 and 1.49 in two runs, and whole blocks gave 1.40 (real). So those runs show little.
+
 **What is left.** Where about half of the relays have judges, the median is still just over 1.4. The others pull the stripes that run through a judge, and ask twice for some. Judges get about a tenth of the block before their refusals take effect.
 Another 200 ms of patience for those pulls changed nothing. We did not end a stream that many decline, since the nodes that take it would lose their early bytes.
 
