@@ -1,6 +1,8 @@
 # Catching up on a machine that is short of CPU
 
-**A starved node now pulls and serves missed blocks more slowly. After a partition that kept 91 nodes on time. Among 487 it only shortened the tail, and a third of the deliveries were still late.**
+**A starved node now pulls missed blocks more slowly. After a partition that kept 91 nodes on time. Among 487 it only shortened the tail, and a third of the deliveries were still late.**
+
+**The gap was never in force in a release.** Only the patch switched it on, so the builds with "the rule" below had the window alone. Its code is gone, and [other rules](bugs/cp2-catch-up-starves-live-blocks.md) keep the cores for live blocks.
 
 ## The problem
 

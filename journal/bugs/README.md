@@ -14,7 +14,7 @@ These are the open and partly fixed bugs, worst first.
 | With a clock, or at most 64 rounds to a height, a hostile producer's [blocks at rounds that never began](b3-unused-rounds-count.md) push confirmed ones out early. | Supply a judge. |
 | Nodes prune their window for far blocks if [their host goes on from a wrong position](b2-far-position-removes-the-guard.md), or if they have none and [over a third of the producers lie](b4-keepers-lead-nodes-astray.md). | Restart nodes that were given a wrong position. Give the true one to every node that matters. |
 | Heights at which a removed producer [has had blocks delivered early](b67-early-blocks-use-up-heights.md) stay used up. | Skip them, and keep the horizon short. |
-| On a fast chain, a node that is short of CPU reports gaps [after a pause](cp3-links-time-out-in-own-socket.md), or [as a follower with an empty disk](cp4-starved-follower-gives-up-blocks.md). | Give it more CPU, and raise `retain_blocks`. |
+| On a fast chain, a node with little more CPU than the live blocks need reports gaps [after a pause](cp3-links-time-out-in-own-socket.md), or [as a follower with an empty disk](cp4-starved-follower-gives-up-blocks.md). | Give it more CPU, and raise `retain_blocks`. |
 | [A confirmed block may be forgotten](b11-upgrade-without-directories.md) if most nodes upgrade or roll back with empty directories. | Keep the directories, and put the `genesis` line in the roster. |
 
 ### Wrong answers
@@ -58,7 +58,7 @@ These are the open and partly fixed bugs, worst first.
 | `by-hash`: a far block may take over 3 s [if it is large](far-large-block-is-late-by-hash.md), [beside hostile members](c21-false-offers-hide-a-holder.md), or [for a follower that asks for over twelve](o08-follower-denies-a-block.md). So may any block [amid some 500 requests for absent hashes](f04-absent-hashes-delay-a-block.md). | Ask again after a 503, or pin a node that keeps old blocks. |
 | A large block that is put again [may be late at nodes that have just restarted](k11-producer-is-refused-after-a-restart.md). | Nothing: it comes by catch-up. |
 | Relays that are given no position [get blocks late while too few producers are up](e01-relays-stall-without-keepers.md), and stop if most witnesses have none. One of two is too few. | Give them the position or a clock, or widen the horizon. |
-| A node that is short of CPU gets [live blocks](cp2-catch-up-starves-live-blocks.md) and [those by hash](cp6-by-hash-waits-behind-catch-up.md) late while it catches up, or [if loss begins](cp5-loss-during-a-shortage-cuts-rates.md). | Give it cores of its own. |
+| A node that is short of CPU may get [a block by hash](cp6-by-hash-waits-behind-catch-up.md) late while it catches up. | Give it cores of its own. |
 | Streams [break `lean` where about half of the nodes have judges](j4-streams-among-judges-break-lean.md). | Put such blocks whole. |
 | Messages that got 202 can be lost [just after their addressee's restart](b104-vote-is-lost-just-after-a-restart.md), or [between members that are over six relays apart](rc7-messages-between-hidden-members.md). | Repeat votes, and keep each hidden member within three pins of a public one. |
 
@@ -82,7 +82,7 @@ None of these loses a block.
 |---|---|
 | `on-time`, `recovers` | [By up to half a second when delays rise by 100 ms under load](rising-delay-cuts-the-downlink.md), [in bursts that lose most packets](n02-partial-bursts-cut-the-rate.md), [by seconds, on a few seeds, if most relays are slow](n04-slow-relays-make-others-late.md), [just after lines change](n05-block-after-a-change-of-lines-is-late.md), [for the backlog after a pause](k07-backlog-after-a-pause-is-late.md), [beside BBR on a shared path or a lossy line of up to 500 Mbit/s](bbr-flow-starves-a-producer.md), [when many first hops fail](late-behind-failed-first-hops.md), and [on machines that are short of CPU](late-on-busy-machines.md). |
 | `lean` | [When delays wander](k05-wandering-delays-break-lean.md), slightly [in partial bursts](n06-partial-bursts-break-lean.md) and beside BBR, sometimes [among a majority of slow relays](n04-slow-relays-make-others-late.md), and [when blocks are rare](n10-rare-blocks-break-lean.md). |
-| `stable` | [Overloaded lines](p09-overloaded-lines-carry-too-little.md) may carry under half of what they could if the loss comes in bursts. Where all cores are overloaded, [a node may fall a block behind](starved-node-falls-behind.md). |
+| `stable` | [Overloaded lines](p09-overloaded-lines-carry-too-little.md) may carry under half of what they could if the loss comes in bursts. |
 | `polite` | [Policers and narrow shared lines](n08-policers-are-flooded.md) drop 15 % or more, [above all under a load with no pauses](n09-random-loss-is-believed-for-ever.md). Set `uplink_mbit` and `downlink_mbit`. Beside BBR a node's own queue drops two thirds. |
 | Others | After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. A reload [needs no `--disown` for a block that is still being signed](op5-reload-misses-the-block-being-signed.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
 

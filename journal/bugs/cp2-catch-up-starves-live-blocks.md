@@ -1,11 +1,21 @@
 # CP2. At a node that is short of CPU, live blocks wait behind catch-up
 
-**Status:** open. **Found by:** the outside tester of nodes that are short of CPU, on real processes of 0.4.0.
+**Status:** fixed. **Found by:** the outside tester of nodes that are short of CPU, on real processes of 0.4.0.
 
 **How it showed.** A member shared its core with about 20 busy loops, got 8 MiB every 2 s at 10 % loss, and lost its disk. Its median live block then took 8 to 18 s. With its disk kept, that was 1.0 to 1.4 s.
 
 **Cause.** The next missed block is pulled once the last one's pieces have arrived, verified or not. So pieces pile up, 19,000 in one run, and live blocks get only an equal turn among them.
 
-**Fix.** None is in the product. The tester's trial pulled no missed block while 1,024 pieces waited, and verified more in each job. Live blocks then took 1.2 s in two real runs. It was not run against the project's tests or hostile peers.
+**Fix.** At a starved node:
 
-**Test.** `a_node_that_is_short_of_cpu_gets_live_blocks_on_time_while_it_catches_up` in `crates/rhizome-lab/tests/simulator/limits.rs` is expected to fail. Simulated on 0.08 cores, the p99 is 3.9 to 4.6 s on three seeds. With the disk kept it is 1.4 s, and no promise breaks.
+- A pull keeps its place in its sender's window until its pieces are verified. So a peer that floods its own inbox closes only its own window.
+- While a missed block is open and a backlog waits, a job holds a series of batches.
+- Missed blocks give way until the live one is decoded, and not only until most of it has arrived. The last generations of a large one are no exception, since they bring on its hash.
+- Pulls stop up to 450 ms before the next live block is expected, by the last interval.
+- The node's own stalls do not make a fetch overdue. That had turned catch-up into searches after 18 s, and those do not give way.
+
+**What failed,** simulated, on seed 1. The slowest block from 6 s on took 1.9 s with the first rule alone, and 1.7 s with the first three. Windows of 32 or 16 generations left 1.7 and 1.6 s, and would slow a far node's catch-up.
+
+**Test.** `a_node_that_is_short_of_cpu_gets_live_blocks_on_time_while_it_catches_up` in `crates/rhizome-lab/tests/simulator/limits.rs`. Simulated on 0.08 cores, the p99 was 3.9 to 4.6 s. A block alone takes 1.3 s there.
+
+**Cost.** A starved node catches up more slowly. The test's node makes up 24 blocks of 8 MiB in 58 s, where it took 52 s with the first three rules. Where blocks come at uneven times, the fourth rule gains nothing.

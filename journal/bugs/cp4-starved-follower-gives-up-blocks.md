@@ -1,11 +1,14 @@
 # CP4. A wiped follower that is short of CPU gives up blocks of a fast chain
 
-**Status:** open. **Found by:** the outside tester of nodes that are short of CPU, on real processes of 0.4.0.
+**Status:** partly fixed. **Found by:** the outside tester of nodes that are short of CPU, on real processes of 0.4.0.
 
 **How it showed.** Beside 16 to 24 busy loops, a wiped follower reported 6 to 19 of the newest 64 blocks as gaps. Live blocks alone took about four fifths of its 0.05 to 0.06 cores, so some gaps may be forced.
 
 **Cause.** In part it is [CP2](cp2-catch-up-starves-live-blocks.md): 5,700 pieces waited to be verified. From reading, missed blocks also give way to urgent live ones, and there always is one.
 
-**Fix.** None is known. The trial for CP2 left 0, 29 and 30 gaps. A block that is about to be pruned could stop giving way.
+**Fix.** Those of CP2 and [CP3](cp3-links-time-out-in-own-socket.md) keep the new blocks in the simulator. On real processes, on a machine that was busy with other work, the follower still had 21 gaps beside 12 loops, and 12 before. The chain ran faster in the first of those runs.
 
-**Test.** There is none. On one seed of a like load, a simulated follower broke no promise on 0.06 and 0.08 cores. On 0.02 and 0.03 it could not keep up even before it was wiped.
+**What failed.** We let a block that is about to be pruned stop giving way. That saved no block in the simulator, and made the median live block take 841 ms for 330. Real runs had 29 gaps for 21, and 47 for 112 beside 20 loops.
+Still untried: leaving out the oldest blocks, which such a node cannot finish before they are pruned.
+
+**Test.** `a_starved_node_that_lost_its_disk_gets_every_new_block_of_a_fast_chain` in `crates/rhizome-lab/tests/simulator/crowding.rs`, which lost six blocks. No test shows the gaps that remain.

@@ -1,6 +1,6 @@
 # A node whose cores are wholly used misses blocks until the load ends
 
-**Status:** partly fixed. **Found by:** a developer, when a test came to fail on its own seed.
+**Status:** fixed. **Found by:** a developer, when a test came to fail on its own seed.
 
 **How it showed.** Simulated, twelve nodes on 0.4 cores each need 5.5 s for a block, and get one after another. On seed 1 one node had three blocks only after 58 to 76 s, when the load had ended. The p99 is over 22 s on 4 seeds of 16, and was on 3 of 16 at `4af0e06`, with 28 s at worst.
 
@@ -55,10 +55,13 @@ and `the_delays_of_a_starved_host_*` and both of `a_starved_host_*` in `crates/r
 
 The cost is that a node which stays starved learns its uplink's rate only from blocks, and does not learn that its delays have begun to wander. None of this was measured on real processes.
 
-## Open again
+## It came back again
 
 With the tick and the new costs, all 16 seeds held at `efc5e6b6`. Some small fixes later, seed 9 has a p99 of 25.5 s. The others take 12 to 15 s, as before. It is the eighth cause again: the producer's cores let a train offer only 8 Mbit/s,
 and that cut its uplink from 105 to 25 Mbit/s for the rest of the run. All nodes were late alike.
 
 After later changes seed 9 takes 13.2 s, but by luck: one relay's limit still falls to 10 Mbit/s there, and the producer's to 39. So the test now also demands that no limit falls below a tenth
-of the line. It is expected to fail on that.
+of the line.
+
+A train that the cores had slowed to 60 Mbit/s counted as congested for a queue of 2 ms, or for 3 % of bad luck, and so cut the limit to what it had offered. Most such trains left before the node counted as starved.
+Now a train that falls short of both its own rate and the known one moves no limit, unless under 65 % of it gets through. Excusing only its queue left four cuts on seed 1.

@@ -122,7 +122,7 @@ impl Meter {
     }
 
     /// Ends the interval, and moves the limit by what the interval showed.
-    fn judge(&mut self, now: Time, common: Common, rtt: Duration) -> Effect {
+    fn judge(&mut self, now: Time, common: Common, rtt: Duration, host: Host) -> Effect {
         // Arrivals time the interval, after the queue, so its length is `T + dq` in the formula of
         // `sample.rs`.
         let (length, limit, queue) =
@@ -138,7 +138,11 @@ impl Meter {
             least_stretch: stretch,
             is_train: false,
         };
-        let effect = self.limit.update(now, &sample);
+        let effect = if self.limit.is_of_the_cores(&sample, host) {
+            Effect::Unclear
+        } else {
+            self.limit.update(now, &sample)
+        };
         self.discard();
         self.queue = queue;
         if self.limit.limit() != limit {
@@ -373,7 +377,7 @@ impl DownlinkControl {
             self.meter.discard();
             return None;
         }
-        let effect = self.meter.judge(now, common, rtt);
+        let effect = self.meter.judge(now, common, rtt, host);
         self.brim.update(now, arrived, effect, &mut self.meter.limit);
         for link in self.links.values_mut().filter(|_| effect == Effect::Cut) {
             link.path.limit.set_rate(link.path.limit.uncut(), "the downlink was congested");
@@ -403,7 +407,7 @@ impl DownlinkControl {
             evidence.survival /= self.common.0;
             evidence.error /= self.common.0;
             evidence.jitter += self.common.1;
-            let effect = link.path.judge(now, Common::of_one(evidence), stats.rtt);
+            let effect = link.path.judge(now, Common::of_one(evidence), stats.rtt, host);
             cuts += u64::from(effect == Effect::Cut);
         }
         cuts

@@ -188,9 +188,22 @@ impl Congestion {
         }
     }
 
+    /// Counts a turn that has left the socket so far `behind`. That is a shortage of CPU only at a host that has
+    /// stalled too, and not after a pause or in a flood.
+    pub fn record_socket_lag(&mut self, now: Time, behind: Duration) {
+        if self.stalls.has_severe_ones(now) {
+            self.stalls.record_wait(now, behind);
+        }
+    }
+
     /// Whether the process is kept waiting for a core again and again.
     pub fn is_starved(&self, now: Time) -> bool {
         self.stalls.is_starved(now)
+    }
+
+    /// Whether it is kept waiting for so long that its neighbours should spare it their repeats.
+    pub fn is_behind(&self, now: Time) -> bool {
+        self.stalls.is_behind(now)
     }
 
     /// Takes in what the links have measured. Returns how many limits were cut.

@@ -28,7 +28,7 @@ use rhizome_trace::Decision;
 
 use super::peak::{LAPSE, Peak};
 use super::sample::{Evidence, SLIGHT_QUEUE, Sample};
-use super::{FIRST_GUESS, INTERVAL};
+use super::{FIRST_GUESS, Host, INTERVAL};
 use crate::slot::median;
 
 /// Drops count if they exceed this share of the packets, and [`SIGNIFICANCE`] standard errors.
@@ -53,6 +53,8 @@ const EXCUSE: Duration = Duration::from_secs(16);
 pub(super) const FLOOR: f64 = 4e6;
 /// Beside a flow that fills the line, a node that offers the line's rate gets this share of it.
 const FAIR_SHARE: f64 = 0.5;
+/// Random loss leaves at least this share of the packets: a little under what is promised.
+const LEAST_RANDOM_SURVIVAL: f64 = 0.65;
 /// The most congested samples that a limit remembers.
 const MAX_STRAINS: usize = 32;
 
@@ -271,6 +273,22 @@ impl Limit {
             let rate = usual.max(self.rate / if self.policy.is_paced { 1.0 } else { ALIKE });
             self.set_rate(rate, "nothing had confirmed it for some seconds");
         }
+    }
+
+    /// Whether a sample has measured the host's cores and not the line, and so must move no limit.
+    ///
+    /// A load that the cores keep below the limit never fills it, so no experiment can show that its loss is
+    /// random. A cut would only shorten the runs, which takes more of the cores. Heavy loss still counts.
+    pub fn is_of_the_cores(&self, sample: &Sample, host: Host) -> bool {
+        let is_held_down = if sample.is_train {
+            // A train is sent at its limit, so only stalls slow it. The first may come with the train itself.
+            let share = if host.excused > SLIGHT_QUEUE { ALIKE } else { 0.5 };
+            sample.offered < self.rate.min(share * sample.limit)
+        } else {
+            host.is_starved && !self.is_filled(sample)
+        };
+        let passed = self.passed(&sample.common.at_best, sample);
+        is_held_down && passed.is_some_and(|passed| passed > LEAST_RANDOM_SURVIVAL)
     }
 
     pub fn update(&mut self, now: Time, sample: &Sample) -> Effect {

@@ -18,8 +18,14 @@ const WAITS: f64 = 4.0;
 const HALF_LIFE: f64 = 2.0;
 /// A host is starved while it has had more severe stalls than this lately. A pause is only one.
 const STARVED_ABOVE: f64 = 4.0;
+/// A stall of this length is *long*: each neighbour repeats what is unanswered several times meanwhile.
+const LONG: Duration = Duration::from_millis(100);
+/// A host is behind while it has had more long stalls than this lately. That takes three in a row.
+const BEHIND_ABOVE: f64 = 2.0;
+/// No more are counted, so the state ends within two half-lives of the last.
+const MOST_LONG: f64 = 4.0 * BEHIND_ABOVE;
 
-/// The recent stalls as of `at`. Both figures fade by half in each [`HALF_LIFE`].
+/// The recent stalls as of `at`. The figures fade by half in each [`HALF_LIFE`].
 #[derive(Default)]
 pub(super) struct Stalls {
     /// In seconds.
@@ -27,38 +33,73 @@ pub(super) struct Stalls {
     /// How many were *severe*: longer than any turn of a thread that has a core to itself.
     severe: f64,
     at: Time,
+    /// How many were [`LONG`], pauses included, as of the last of those.
+    long: (f64, Time),
 }
 
 impl Stalls {
     pub fn record(&mut self, now: Time, late: Duration) {
+        self.record_wait(now, late);
         // Samples allow for a slight delay in any case, and a pause says nothing about the next stall.
         let stall = late.min(LONGEST_STALL).as_secs_f64() - SLIGHT_QUEUE;
         if stall > 0.0 && (late < LONGEST_STALL || self.is_starved(now)) {
-            let fade = self.fade(now);
-            let severe = self.severe * fade + f64::from(late >= MAX_TURN);
-            *self = Stalls { longest: stall.max(self.longest * fade), severe, at: now };
+            let fade = fade(now - self.at);
+            self.severe = self.severe * fade + f64::from(late >= MAX_TURN);
+            (self.longest, self.at) = (stall.max(self.longest * fade), now);
+        }
+    }
+
+    /// Counts a wait of the host's timers or datagrams, if it is [`LONG`].
+    pub fn record_wait(&mut self, now: Time, wait: Duration) {
+        if wait >= LONG {
+            self.long = ((self.long_stalls(now) + 1.0).min(MOST_LONG), now);
         }
     }
 
     /// Whether the process is kept waiting again and again.
     pub fn is_starved(&self, now: Time) -> bool {
-        self.severe * self.fade(now) > STARVED_ABOVE
+        self.has_severe_ones(now) || self.is_behind(now)
+    }
+
+    pub fn has_severe_ones(&self, now: Time) -> bool {
+        self.severe * fade(now - self.at) > STARVED_ABOVE
+    }
+
+    /// Whether it waits for so long each time that what its neighbours repeat meanwhile adds to its load.
+    pub fn is_behind(&self, now: Time) -> bool {
+        self.long_stalls(now) > BEHIND_ABOVE
     }
 
     /// The queueing delay in seconds that is no evidence of congestion.
     pub fn excused(&self, now: Time) -> f64 {
-        WAITS * (self.longest * self.fade(now))
+        WAITS * (self.longest * fade(now - self.at))
     }
 
-    fn fade(&self, now: Time) -> f64 {
-        (-(now - self.at).as_secs_f64() / HALF_LIFE).exp2()
+    fn long_stalls(&self, now: Time) -> f64 {
+        let (count, at) = self.long;
+        count * fade(now - at)
     }
+}
+
+fn fade(elapsed: Duration) -> f64 {
+    (-elapsed.as_secs_f64() / HALF_LIFE).exp2()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::fixtures::at;
+
+    #[test]
+    fn a_host_is_behind_after_three_long_stalls_and_for_seconds_only() {
+        let is_behind = |stalls: u64, later_ms: u64| {
+            let mut host = Stalls::default();
+            (1..=stalls).for_each(|stall| host.record(at(stall * 300), Duration::from_millis(300)));
+            host.is_behind(at(stalls * 300 + later_ms))
+        };
+        assert!(!is_behind(2, 0) && is_behind(3, 0));
+        assert!(is_behind(1000, 3000) && !is_behind(1000, 4001));
+    }
 
     #[test]
     fn only_an_unusual_stall_excuses_delay_and_not_for_long() {

@@ -268,6 +268,9 @@ impl UplinkControl {
         let (mut cuts, mut narrow) = (0, Slots::default());
         while let Some((interval, links)) = self.poll_answered(now, host) {
             let Some(mut sample) = self.sample(&interval, &links) else { continue };
+            if self.limit.is_of_the_cores(&sample, host) {
+                continue;
+            }
             if sample.is_train {
                 self.probe.discount(&mut sample.common);
             }

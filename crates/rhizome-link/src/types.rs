@@ -154,6 +154,8 @@ pub struct Inward {
     pub queue: Duration,
     /// The peer says that its own uplink is congested, so the path is not to blame.
     pub is_sender_congested: bool,
+    /// The peer says that it is so short of CPU that it reads its socket late.
+    pub is_sender_behind: bool,
 }
 
 /// A count of packets and of the losses among them.

@@ -27,6 +27,7 @@ mod judge;
 // The table of blocks, and what the neighbours and other members say that they hold.
 mod inventories;
 mod polls;
+mod shortage;
 mod skip_survey;
 mod survey;
 mod table;

@@ -31,6 +31,9 @@ const WAKE_UP: Duration = Duration::from_micros(200);
 const WAITS_GATHERED: u32 = 8;
 /// The longest that the packet thread lets datagrams pile up.
 const MAX_GATHERING: Duration = Duration::from_millis(5);
+/// A thread whose datagrams have waited for longer reads up to [`MOST_BACKLOGS`] times as many in a turn.
+const FAR_BEHIND: Duration = Duration::from_millis(100);
+const MOST_BACKLOGS: usize = 8;
 
 /// Lets the thread that drives a `Mesh` spend up to half its time on brief jobs.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,6 +51,14 @@ pub struct Allowance {
 impl Allowance {
     /// With this many datagrams waiting, 10 ms at 300 Mbit/s, the thread is short of CPU.
     pub const BACKLOG: usize = 256;
+
+    /// Whether a turn may stop reading after so many datagrams, the last of which had `waited` in the socket.
+    ///
+    /// The rest of a turn costs as much however little was read. So a thread that is far behind reads on, or it
+    /// would never catch up. Its timers still have their turn in a flood.
+    pub fn has_read_enough(datagrams: usize, waited: Duration) -> bool {
+        datagrams >= Self::BACKLOG * if waited > FAR_BEHIND { MOST_BACKLOGS } else { 1 }
+    }
 
     /// Notes how many datagrams the thread found waiting. With a backlog it needs all its time for
     /// its socket.
@@ -107,6 +118,13 @@ mod tests {
         let (block, shape) =
             (BlockId { height: Height(1), attempt: 0 }, Shape { pieces: 1, width: 1, bytes: 1 });
         Job(Task::Decode { block, generation: 0, shape, rows: Default::default() }, Time::ZERO)
+    }
+
+    #[test]
+    fn only_a_thread_that_is_far_behind_reads_on_and_not_for_ever() {
+        let reads =
+            |ms| (0..).find(|&it| Allowance::has_read_enough(it, Duration::from_millis(ms)));
+        assert_eq!([reads(10), reads(1000)], [Some(256), Some(2048)]);
     }
 
     #[test]

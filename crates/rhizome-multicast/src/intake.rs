@@ -296,6 +296,11 @@ impl<B: Backend> Intake<B> {
         self.verifier.set_heavy_load(is_heavy);
     }
 
+    /// See [`Verifier::backlog`].
+    pub fn backlog(&self, now: Time, slot: Slot, around: &Neighbourhood) -> usize {
+        self.verifier.backlog(now, slot, around)
+    }
+
     pub(crate) fn has_heavy_load(&self) -> bool {
         self.verifier.has_heavy_load()
     }

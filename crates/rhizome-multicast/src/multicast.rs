@@ -126,6 +126,8 @@ impl<B: Backend> Multicast<B> {
     pub fn begin_turn(&mut self, now: Time) {
         let late = now - self.out.timers.next().max(self.tick.next());
         self.around.congestion.record_stall(now, late);
+        self.around.congestion.record_socket_lag(now, now - self.around.socket.read_through(now));
+        self.overlay.set_behind(self.around.congestion.is_behind(now));
         if late >= LONGEST_STALL || (late >= MAX_TURN && self.around.congestion.is_starved(now)) {
             self.overlay.record_shortage(now);
         }

@@ -194,9 +194,8 @@ fn lowest_uplink_limit(run: &Run) -> Option<u32> {
 /// The clock also runs while a block waits for the two before it.
 const FOUR_TURNS_MS: f64 = 4.0 * 5500.0;
 
-/// Open: see `journal/bugs/starved-node-falls-behind.md`. Blocks are late only if the lowest limit is the producer's.
 #[test]
-#[should_panic(expected = "a node took its cores for its line")]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
 fn a_mesh_that_needs_longer_for_a_block_than_the_block_is_live_still_gets_each_in_its_turn() {
     for seed in 1..=16 {
         let run = play_short_of_cores(seed);

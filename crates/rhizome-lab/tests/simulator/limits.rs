@@ -276,9 +276,7 @@ fn blocks_that_need_over_four_seconds_of_the_uplink_get_four_fifths_of_its_rate(
     assert_never_broken("stable", on_seeds_up_to(3, large));
 }
 
-/// See `journal/bugs/cp2-catch-up-starves-live-blocks.md`.
 #[test]
-#[should_panic(expected = "broke recovers")]
 fn a_node_that_is_short_of_cpu_gets_live_blocks_on_time_while_it_catches_up() {
     let wiped = scenario(
         "nodes = 5\nblocks = 40\nwarmup_s = 8\nlinks.loss = 0.1
@@ -288,9 +286,7 @@ fn a_node_that_is_short_of_cpu_gets_live_blocks_on_time_while_it_catches_up() {
     assert_never_broken("recovers", on_seeds_up_to(3, wiped));
 }
 
-/// See `journal/bugs/cp5-loss-during-a-shortage-cuts-rates.md`.
 #[test]
-#[should_panic(expected = "broke on-time")]
 fn random_loss_that_begins_during_a_shortage_of_cpu_makes_no_block_late() {
     let crowded = scenario(
         "nodes = 6\nblocks = 15\nwarmup_s = 8\nmbit = 1000\ncores = 0.9\nlinks.loss = 0

@@ -33,6 +33,24 @@ fn a_path_that_fails_one_way_or_both_is_down_at_both_ends() {
 }
 
 #[test]
+fn a_link_outlasts_seconds_of_lag_if_either_end_says_that_it_is_behind_but_not_a_failure() {
+    for behind in [0, 1] {
+        let mut net = Net::star(2, ms(20), 0.0, 2);
+        net.act(behind, |endpoint, _| endpoint.set_behind(true));
+        net.run(ms(2000));
+        assert!(net.stats(1 - behind, behind).inward.is_sender_behind);
+        net.one_way = ms(1200);
+        net.run(ms(10_000));
+        assert!(net.nodes.iter().all(|it| it.events.is_empty()));
+        net.one_way = ms(10);
+        net.run(ms(3000));
+        net.nodes[behind].loss = 1.0;
+        net.run(ms(4200));
+        assert!(net.nodes.iter().all(|it| it.events.len() == 1));
+    }
+}
+
+#[test]
 fn a_close_gets_through_heavy_loss() {
     for seed in 0..100 {
         let mut net = Net::star(2, ms(20), 0.4, seed);

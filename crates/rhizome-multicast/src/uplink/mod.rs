@@ -39,9 +39,6 @@ const WIDE_BURST_MS: u64 = 20;
 /// No run joins a send of this many datagrams, which is all that Linux takes in a call. On a path with a small MTU,
 /// the first fragments of a send all leave before the second ones, and a receiver keeps only twice as many.
 const FULL_SEND: usize = 64;
-/// The least time between two background bursts of a node that is short of CPU. Priorities share out the line,
-/// but not the cores. See `journal/starved-catch-up.md`.
-const STARVED_GAP: Duration = Duration::from_millis(3);
 
 /// Frames of one size for one neighbour, not yet sealed (encrypted) by the link.
 #[derive(Clone, Debug)]
@@ -140,9 +137,6 @@ pub struct Uplink {
     links: Slots<Outlet>,
     /// The neighbours whose bursts must wait.
     held: SlotSet,
-    is_starved: bool,
-    /// No background burst goes before this.
-    background_from: Time,
 }
 
 impl Uplink {
@@ -154,8 +148,6 @@ impl Uplink {
             control: Control::default(),
             links: Slots::default(),
             held: SlotSet::default(),
-            is_starved: false,
-            background_from: Time::ZERO,
         }
     }
 
@@ -269,11 +261,6 @@ impl Uplink {
         self.held = slots;
     }
 
-    /// Says whether the node is short of CPU, so that background bursts must keep their distance.
-    pub fn set_starved(&mut self, is_starved: bool) {
-        self.is_starved = is_starved;
-    }
-
     /// Lets bursts go so long before the pacer has room. The timeout does not move, so the uplink sends in batches.
     pub fn set_lead(&mut self, lead: Duration) {
         self.lead = lead;
@@ -293,9 +280,6 @@ impl Uplink {
         let link = self.links.get_mut(slot)?;
         if priority.is_background() {
             link.background_at = now;
-            if self.is_starved {
-                self.background_from = now + STARVED_GAP;
-            }
         }
         Some((slot, link.queue.pop()?))
     }
@@ -376,14 +360,12 @@ impl Uplink {
         self.links.iter().filter(|&(slot, _)| !self.held.contains(slot)).filter_map(
             |(slot, link)| {
                 // Neighbours take turns, or one that requests fifty blocks would get fifty shares.
-                let (priority, from) = match link.queue.peek()?.priority {
-                    Priority::Background(at) => {
-                        (Priority::Background(at.max(link.background_at)), self.background_from)
-                    }
-                    priority => (priority, Time::ZERO),
+                let priority = match link.queue.peek()?.priority {
+                    Priority::Background(at) => Priority::Background(at.max(link.background_at)),
+                    priority => priority,
                 };
                 let at = link.limit.as_ref().map_or(Time::ZERO, |limit| limit.ready_at(0));
-                Some((slot, priority, at.max(from)))
+                Some((slot, priority, at))
             },
         )
     }
@@ -425,16 +407,6 @@ mod tests {
         let mut uplink = uplink_with(&[&[early; 100][..], &[late; 2]].concat());
         let order = (100..105).filter_map(|ms| uplink.poll_burst(at(ms))).map(|(slot, _)| slot);
         assert_eq!(order.collect::<Vec<_>>(), [0, 1, 0, 1, 0]);
-    }
-
-    #[test]
-    fn a_starved_node_spaces_out_its_background_bursts_and_no_others() {
-        let (old, live) = ((0, Priority::Background(at(0))), (1, Priority::Live(0)));
-        let mut uplink = uplink_with(&[old, old, live, live]);
-        uplink.set_starved(true);
-        assert_eq!(std::iter::from_fn(|| uplink.poll_burst(at(100))).count(), 3);
-        assert_eq!(uplink.poll_timeout(), at(103));
-        assert!(uplink.poll_burst(at(103)).is_some());
     }
 
     #[test]

@@ -95,6 +95,11 @@ impl<B: Backend> Inbox<B> {
         self.ready.checkable_since()
     }
 
+    /// How many pieces wait only for a batch.
+    pub fn ready(&self) -> usize {
+        self.ready.len()
+    }
+
     /// When the first piece that is ready was taken in.
     pub fn first_arrived(&self) -> Option<Time> {
         self.ready.first_arrived()

@@ -47,7 +47,7 @@ use crate::job::{
 };
 use crate::neighbourhood::Neighbourhood;
 use crate::slot::{Slot, SlotSet, Slots};
-use crate::transfer::{Assembly, Transfer};
+use crate::transfer::{Assembly, Stage, Transfer};
 use crate::transfers::Transfers;
 
 /// The most pieces of one sender that may be in a batch.
@@ -60,6 +60,8 @@ const MAX_BATCHES: usize = 2;
 const MAX_HEAVY_JOBS: usize = 4;
 /// Such a job takes further batches until it has so many pieces, which is about 5 ms of work.
 const HEAVY_JOB_PIECES: usize = 64 * MAX_PER_SENDER;
+/// A job is as large while the node catches up, if its leader has a [backlog](Verifier::backlog) of more pieces.
+const LONG_BACKLOG: usize = 4 * MAX_PER_SENDER;
 /// Each slot has a turn to lead a batch, and then the strays have this one.
 const STRAYS_TURN: usize = MAX_NEIGHBOURS;
 /// How many ended transfers' manifests are kept for strays: 5 MB, for blocks of 8 MiB.
@@ -167,6 +169,12 @@ impl<B: Backend> Verifier<B> {
         let running = self.busy.iter().map(|(&sender, batch)| (sender, batch.since));
         let others = running.chain(self.strays.senders()).filter(|&(_, since)| is_old(since));
         queued.chain(others.filter_map(|(sender, _)| around.neighbours.slot_of(sender))).collect()
+    }
+
+    /// How many of a neighbour's pieces wait for a batch, if this node is short of CPU. Any other soon gets to them.
+    pub fn backlog(&self, now: Time, slot: Slot, around: &Neighbourhood) -> usize {
+        let ready = self.senders.get(slot).map_or(0, |sender| sender.inbox.ready());
+        if ready > 0 && around.congestion.is_starved(now) { ready } else { 0 }
     }
 
     pub fn join(&mut self, slot: Slot, binding_key: [u8; 32]) {
@@ -532,7 +540,13 @@ impl<B: Backend> Verifier<B> {
         let accepts =
             |other| find(other).is_some_and(|block| generators(block) == generators(first));
         let (mut batches, mut taken) = (Vec::with_capacity(1), 0);
-        while batches.is_empty() || (self.has_heavy_load && taken < HEAVY_JOB_PIECES) {
+        // Each trip to a worker and back waits twice for a core, and catch-up leaves no time for that.
+        let is_missed =
+            |block: &Assembly<B>| block.born().is_none() && block.stage() == Stage::Gathering;
+        let is_series = self.has_heavy_load
+            || (self.backlog(now, leader, around) > LONG_BACKLOG
+                && transfers.blocks().any(is_missed));
+        while batches.is_empty() || (is_series && taken < HEAVY_JOB_PIECES) {
             let mut suspects =
                 Suspects { pieces: Vec::with_capacity(4 * self.batch), runs: Vec::new() };
             for (slot, Inbound { inbox, .. }) in self.senders.iter_mut() {

@@ -30,6 +30,11 @@ impl Overlay {
         self.endpoint.set_may_wait(may_wait);
     }
 
+    /// See [`Endpoint::set_behind`](rhizome_link::Endpoint::set_behind).
+    pub fn set_behind(&mut self, is_behind: bool) {
+        self.endpoint.set_behind(is_behind);
+    }
+
     /// See [`Endpoint::set_left_unread`](rhizome_link::Endpoint::set_left_unread).
     #[inline]
     pub fn set_left_unread(&mut self, time: Duration) {

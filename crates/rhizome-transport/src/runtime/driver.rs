@@ -242,7 +242,7 @@ impl<H: Host> Driver<H> {
 
     /// Empties the socket, unless it has a backlog. Returns whether more may be waiting.
     fn receive(&mut self, now: Time, unix_time: Duration) -> bool {
-        let (mut datagrams, mut more) = (0, true);
+        let (mut datagrams, mut more, mut reached) = (0, true, now);
         self.arrivals.compare_clocks(now, unix_time);
         // A call that meets an ICMP error hands nothing over, so the calls have a bound of their own.
         for _ in 0..Allowance::BACKLOG {
@@ -251,10 +251,11 @@ impl<H: Host> Driver<H> {
             more = self.socket.receive(|from, arrived, datagram| {
                 let read_at = *read_at.get_or_insert_with(|| self.clock.now());
                 datagrams += 1;
-                self.mesh.set_read_through(self.arrivals.date(arrived, read_at));
+                reached = self.arrivals.date(arrived, read_at);
+                self.mesh.set_read_through(reached);
                 self.mesh.handle_datagram(read_at, from, datagram);
             });
-            if !more || datagrams >= Allowance::BACKLOG {
+            if !more || Allowance::has_read_enough(datagrams, now - reached) {
                 break;
             }
         }

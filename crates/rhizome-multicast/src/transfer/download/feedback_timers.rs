@@ -3,12 +3,16 @@
 //! Feedback is never acknowledged. It is periodic, at the pace at which the block comes, and what a peer
 //! must not miss goes at once and is repeated.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rhizome_link::Time;
 
 use crate::slot::{Slot, SlotSet, Slots};
 use crate::tick;
+
+/// The least and the most by which a repeat is [put off](FeedbackTimers::put_off).
+const PUT_OFF: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_secs(1);
 
 /// The least time between two feedback frames to one peer: the tick at a block's end. The peer would read closer
 /// ones in one turn.
@@ -115,6 +119,14 @@ impl FeedbackTimers {
         } else {
             period.map_or(Time::MAX, |period| now + period)
         };
+    }
+
+    /// Sends no repeat before the last feedback can have been answered, over a link with an end that is behind its
+    /// socket. Each repeat would lengthen that queue, and so cause more. News still goes at once.
+    pub fn put_off(&mut self, now: Time, slot: Slot, rtt: Duration) {
+        if let Some(timer) = self.0.get_mut(slot) {
+            timer.due = timer.due.max(now + rtt.clamp(*PUT_OFF.start(), *PUT_OFF.end()));
+        }
     }
 }
 
