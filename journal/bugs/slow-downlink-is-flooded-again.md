@@ -13,7 +13,7 @@ Most of the rest is seed 4, whose median fell from 1.67 to 1.07.
 **Fix.** A downlink below 174 Mbit/s remembers what arrived while its queue overflowed: `brim.rs` in `rhizome-congestion`. Its limit passes that rate in steps of 6 %, and does not lapse while it rises.
 Arrivals 6 % above the rate end both rules, as do 3 s without a test.
 
-**Test.** `a_slow_downlink_that_one_block_has_filled_is_not_flooded_by_the_next` in `crates/rhizome-lab/tests/simulator/congestion.rs`, and the tests in `brim.rs`.
+**Test.** `a_slow_downlink_is_not_flooded_by_*` in `crates/rhizome-lab/tests/simulator/congestion.rs`, and the tests in `brim.rs`.
 Simulated, on seeds 1 to 20, no queue now drops more than 4.9 %.
 
 **Cost.** A slow downlink that heals under load needs a few more round trips to find out. Faster downlinks and paths keep the old steps.

@@ -57,12 +57,20 @@ fn a_node_with_a_slow_line_gets_every_block_and_is_not_flooded() {
     assert!(p99(&report) < 2000.0, "{report}");
 }
 
-/// See `journal/bugs/slow-downlink-is-flooded-again.md`. On seed 1 the limit lapsed, and on 5 it took large steps.
-#[test]
-fn a_slow_downlink_that_one_block_has_filled_is_not_flooded_by_the_next() {
+/// See `journal/bugs/slow-downlink-is-flooded-again.md`.
+fn uneven_lines(seed: u64) -> Scenario {
     let uneven = scenario(include_str!("../../../../scenarios/uneven-bandwidth.toml"));
-    let on = |seed| Scenario { seed, nodes: 24, ..uneven.clone() };
-    crate::assert_never_broken("polite", [1, 5].map(on));
+    Scenario { seed, nodes: 24, ..uneven }
+}
+
+#[test]
+fn a_slow_downlink_is_not_flooded_by_a_limit_that_lapses_between_blocks() {
+    assert_never_broken("polite", [uneven_lines(1)]);
+}
+
+#[test]
+fn a_slow_downlink_is_not_flooded_by_steps_that_grow_within_a_block() {
+    assert_never_broken("polite", [uneven_lines(5)]);
 }
 
 #[test]
