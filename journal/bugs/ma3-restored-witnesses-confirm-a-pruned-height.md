@@ -2,12 +2,14 @@
 
 **Status:** fixed. **Found by:** a tester of the core, on real processes.
 
-**How it showed.** Two or three of four witnesses got backups that were over a window old, each once the last was healthy. Their hosts gave an old position, or a leap was on probation. Confirmed heights were then 404, and a second producer got a 201 for other bytes at one.
+**How it showed.** Two or three of four witnesses got backups that were over a window old, each once the last was healthy. Their hosts gave an old position, or a leap was on probation. Confirmed heights were then 404, and a second producer got a 201 for other bytes at one. So it was with default settings, at heights whose blocks were disowned.
 
 **Cause.** A returning witness stored its window and closed nothing. It counted on its own watermark to pass what the others had pruned, but a position can hold that back.
 
-**Fix.** Before it serves, it closes the heights at which its disk had no block and too many of its sources have pruned or closed. It closes none above its newest block, so a liar cannot use up coming heights.
+**Fix.** Before it serves, it closes the heights at which its disk had no block and too many of its sources have pruned, closed or used them without a block to copy. Above its newest block that takes a third of the stake, so a liar cannot use up coming heights.
 
-**Test.** `witnesses_that_are_restored_with_their_hosts_*` in `crates/rhizome-lab/tests/control_plane/returns.rs`.
+**Test.** `witnesses_that_are_restored_with_their_hosts_*` and `witnesses_that_are_restored_in_turn_*` in `crates/rhizome-lab/tests/control_plane/returns.rs`.
 
 **Cost.** One more sync at such a start, and up to 1 s of waiting if a witness is down.
+
+**Not covered,** by reading: a restored witness that only inherits a block does not renew its promise about the heights that this block skips.

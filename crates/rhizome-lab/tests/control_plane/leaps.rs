@@ -176,6 +176,36 @@ fn a_long_absence_is_no_leap() {
 }
 
 #[test]
+fn nor_is_one_after_which_the_oldest_block_on_offer_is_still_live() {
+    let mut net = at_height_10();
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 16);
+    [0, 2, 3, 4, 5].into_iter().for_each(|node| net.start(node));
+    net.run(15_000);
+    net.stop(5);
+    chain(&mut net, 11..=150, 25, &[]);
+    net.start(5);
+    chain(&mut net, 151..=400, 25, &[]);
+    net.run(10_000);
+    assert_eq!(net.nodes[5].disk.floor, 384);
+}
+
+#[test]
+fn nor_is_that_of_a_follower_together_with_those_that_it_serves() {
+    let mut net = Net::new(9, roster(members(4, 1), Schedule::Any));
+    for (follower, pin) in [(4, 1), (4, 2), (5, 4), (6, 5), (7, 5), (8, 5)] {
+        crate::pins::link(&mut net, follower, pin);
+    }
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 16);
+    net.start_all();
+    chain(&mut net, 1..=10, 200, &[]);
+    (5..9).for_each(|node| net.stop(node));
+    chain(&mut net, 11..=150, 50, &[]);
+    net.run(6000);
+    restart(&mut net, 5..9);
+    assert!(net.nodes[5..].iter().all(|node| node.disk.floor == 134));
+}
+
+#[test]
 fn a_leap_stands_without_a_gap_once_large_blocks_have_filled_its_room() {
     let all = members(4, 1);
     let mut net = Net::new(4, Roster::new("control", 1500, 1000, TURNS, all).unwrap());

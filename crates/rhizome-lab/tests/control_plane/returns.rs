@@ -377,3 +377,35 @@ fn witnesses_that_are_restored_with_their_hosts_vouch_for_nothing_that_the_other
     net.tell(0..6, 201);
     confirm_all(&mut net, [201]);
 }
+
+#[test]
+fn witnesses_that_are_restored_in_turn_free_no_disowned_height() {
+    let with_terms = |handed_over: bool| {
+        let mut all = members(6, 2);
+        all[..2].iter_mut().for_each(|member| member.stake = 0);
+        if handed_over {
+            (all[0].last_height, all[1].first_height) = (Some(10), Some(11));
+        } else {
+            all.remove(1);
+        }
+        roster(all, Schedule::Any)
+    };
+    let mut net = Net::new(6, with_terms(false));
+    [0, 2, 3, 4, 5].into_iter().for_each(|node| net.start(node));
+    net.run(15_000);
+    confirm_all(&mut net, 1..=10);
+    net.run(1000);
+    let backups = [2, 3, 4].map(|node| (node, net.nodes[node].disk.clone()));
+    confirm_all(&mut net, 11..=15);
+    net.run(1000);
+    net.reload(&with_terms(true));
+    for (node, disk) in backups {
+        net.nodes[node].disk = disk;
+        net.start(node);
+        assert!(net.run_until(60_000, |net| is_healthy(net, node)));
+    }
+    net.start(1);
+    net.run(15_000);
+    assert_eq!(put(&mut net, 1, 11).unwrap_err(), "TooOld");
+    assert_eq!(put(&mut net, 1, 16), Ok(()));
+}

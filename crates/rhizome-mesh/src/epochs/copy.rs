@@ -295,22 +295,28 @@ impl Copy {
 }
 
 /// The open heights at which a returning witness can no longer learn what it has vouched for: its disk had no block there,
-/// and too many sources have pruned or closed them. Its own watermark need never pass them, as a position may hold that back.
+/// and too many sources have pruned, closed or used them without a block to copy, as when that is disowned. Its own
+/// watermark need never pass them, since a position may hold that back.
 fn unknowable(sources: &Sources<'_>, table: &Table) -> Spans {
     let blind = Vec::from_iter(sources.sheets.iter().map(|(key, sheet)| {
+        let used = sheet.names.values().filter(|name| {
+            !name.is_held && !table.is_stored(BlockName { height: name.height, hash: name.hash })
+        });
         let heights = sheet.closed.highest_first().chain([Height::ZERO..=sheet.floor]);
-        (*key, Spans::covering(heights.collect()))
+        (*key, Spans::covering(heights.chain(used.map(|name| name.height..=name.height)).collect()))
     }));
+    let attested = spans::listed_by(&blind, |is_blind| sources.judges().is_third(is_blind));
     let blind = spans::listed_by(&blind, |is_blind| !sources.is_enough(&|key| !is_blind(key)));
     let delivered = table.newest_first().filter(|entry| entry.is_delivered);
     let inherited = table.inherited.newest_first().map(|block| block.header.height());
     // A liar must not have coming heights closed.
     let newest = delivered.clone().map(|entry| entry.height()).chain(inherited).max();
-    let coming = newest.unwrap_or(Height::ZERO).plus(1)..=Height::MAX;
+    let coming = Spans::from_iter([newest.unwrap_or(Height::ZERO).plus(1)..=Height::MAX]);
     let known = (delivered.filter(|entry| entry.is_recovered))
         .map(|entry| table.promised_previous(entry).plus(1)..=entry.height());
     blind
-        .without(&Spans::from_iter([Height::ZERO..=table.floor(), coming]))
+        .without(&Spans::from_iter([Height::ZERO..=table.floor()]))
+        .without(&coming.without(&attested))
         .without(&sources.candidate.limits.closed)
         .without(&known.collect())
 }

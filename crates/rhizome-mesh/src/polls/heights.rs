@@ -1,5 +1,6 @@
 //! What the answers to polls show of where the chain has been, to a node whose own position does not.
 
+use rhizome_overlay::{PublicKey, Roster};
 use rhizome_wire::names::Height;
 use rhizome_wire::spans;
 
@@ -43,10 +44,20 @@ impl Polls {
     }
 
     /// Whether enough members have come beyond a height, and have no leap on probation.
-    pub fn have_passed_without_leap(&self, height: Height) -> bool {
-        self.is_attested(|answer| {
-            !answer.has_leap && answer.held.first().is_some_and(|newest| *newest.end() > height)
-        })
+    ///
+    /// Most of a node's pins may depend on it, and share its doubt. So one pin will do that has pruned the height, unless
+    /// that is the producer.
+    pub fn have_passed_without_leap(&self, height: Height, roster: &Roster) -> bool {
+        let producer = roster.sole_producer(height.0).filter(|_| self.is_second_hand());
+        let has_pruned = |(key, answer): (PublicKey, &Answer)| {
+            producer.is_some_and(|producer| producer != key)
+                && !answer.has_leap
+                && answer.lowest_floor() >= Some(height)
+        };
+        self.witnesses.answers().any(has_pruned)
+            || self.is_attested(|answer| {
+                !answer.has_leap && answer.held.first().is_some_and(|newest| *newest.end() > height)
+            })
     }
 
     /// The lowest height under `first` at or below which enough members have had a block.

@@ -8,6 +8,7 @@
 //! Invariant: a probation ends by what the log has, and by a room that was fixed before the leap was delivered. So no
 //! restart or change of settings takes a promise back.
 
+use rhizome_link::Time;
 use rhizome_multicast::config::SPREADING_BLOCKS;
 use rhizome_wire::names::Height;
 use rhizome_wire::spans::Span;
@@ -36,6 +37,8 @@ pub(super) struct Leaps {
     has_both_sides: bool,
     /// Below this height, what looks like a leap is only blocks that this node has missed.
     missed_below: Height,
+    /// When this node had learnt its neighbours' heights after its start or last absence, or `Time::MAX`.
+    pub in_touch_since: Time,
 }
 
 impl Table {
@@ -63,6 +66,11 @@ impl Table {
         let passed = self.leaps.pending.as_ref()?;
         may_follow_missed(self.listed(passed.end().plus(1))?, *passed.start())
             .then_some(*passed.end())
+    }
+
+    /// Says since when this node has been in touch with its neighbours, if it is.
+    pub fn set_in_touch(&mut self, since: Option<Time>) {
+        self.leaps.in_touch_since = since.unwrap_or(Time::MAX);
     }
 
     /// The witnesses have shown that the [doubted](Self::doubted_leap) leap is none, or is final.
@@ -178,7 +186,7 @@ impl Table {
 
 /// Whether there may have been blocks between `first` and an entry, although this node lists none.
 fn may_follow_missed(entry: &Entry, first: Height) -> bool {
-    entry.was_missed && entry.header.fields().previous >= first
+    !entry.was_seen_born && entry.header.fields().previous >= first
 }
 
 /// The longest step that is no leap after these, the latest first.

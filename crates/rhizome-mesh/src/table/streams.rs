@@ -103,7 +103,13 @@ impl Table {
         let segments = if header.is_segment() { segments } else { Vec::new() };
         self.entries.insert(
             key_of(header),
-            Entry { state, segments, was_missed: false, ..Entry::new(now, header.clone()) },
+            Entry {
+                state,
+                segments,
+                was_missed: false,
+                was_seen_born: true,
+                ..Entry::new(now, header.clone())
+            },
         );
         self.changes.push_back(Change::Grown(id));
         Some(id)
