@@ -1,6 +1,6 @@
 # MC6. After an upgrade, a disowning start marks confirmed blocks as abandoned
 
-**Status:** fixed. **Found by:** a tester of the operator's tools, on real processes.
+**Status:** partly fixed. **Found by:** a tester of the operator's tools, on real processes.
 
 **How it showed.** The upgrade also lowered `max_block_size`. Forty confirmed blocks then filled the room for abandoned ones, and every `PUT` got 503 while the status was healthy.
 
@@ -11,3 +11,5 @@
 **Test.** `a_start_that_disowns_blocks_abandons_only_*` in `crates/rhizome-node/tests/formats.rs`. The status has no test.
 
 **Cost.** None.
+
+**Still open (MD3).** A repeated `PUT` of an old block logs a confirmation there, and 0.3.0 kept no such height. Those blocks are still marked, and the status says so. Trusting the height further could lose an unconfirmed block after a cured leap. This has no expected failure.

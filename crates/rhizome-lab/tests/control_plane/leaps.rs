@@ -3,6 +3,7 @@
 use rhizome_mesh::{Height, Positions, Roster, Schedule};
 
 use crate::chain;
+use crate::custody::confirm_all;
 use crate::epochs::put;
 use crate::net::{Net, TURNS, members, roster};
 
@@ -178,15 +179,15 @@ fn a_long_absence_is_no_leap() {
 #[test]
 fn nor_is_one_after_which_the_oldest_block_on_offer_is_still_live() {
     let mut net = at_height_10();
-    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 16);
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 32);
     [0, 2, 3, 4, 5].into_iter().for_each(|node| net.start(node));
-    net.run(15_000);
     net.stop(5);
-    chain(&mut net, 11..=150, 25, &[]);
+    net.run(15_000);
+    confirm_all(&mut net, 11..=150);
     net.start(5);
-    chain(&mut net, 151..=400, 25, &[]);
+    confirm_all(&mut net, 151..=400);
     net.run(10_000);
-    assert_eq!(net.nodes[5].disk.floor, 384);
+    assert_eq!(net.nodes[5].disk.floor, 368);
 }
 
 #[test]

@@ -288,6 +288,13 @@ fn so_it_does_after_a_fourth_member_has_joined() {
     lose_one_of_two_witnesses(true, true);
 }
 
+/// Open: see `journal/bugs/ka3-one-of-two-witnesses-denies-a-block.md`.
+#[test]
+#[should_panic = "the block is denied"]
+fn and_so_does_a_restored_one_then() {
+    lose_one_of_two_witnesses(false, true);
+}
+
 fn lose_one_of_two_witnesses(is_empty: bool, has_grown: bool) {
     let mut all = members(4, 1);
     (all[0].stake, all[3].stake) = (0, 0);
@@ -408,4 +415,24 @@ fn witnesses_that_are_restored_in_turn_free_no_disowned_height() {
     net.run(15_000);
     assert_eq!(put(&mut net, 1, 11).unwrap_err(), "TooOld");
     assert_eq!(put(&mut net, 1, 16), Ok(()));
+}
+
+#[test]
+fn a_short_window_does_not_have_returning_witnesses_close_a_sole_producers_blocks() {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+    net.nodes[3].config.retain_blocks = 32;
+    net.start_all();
+    confirm_all(&mut net, 1..=5);
+    (1..3).for_each(|node| net.stop(node));
+    net.run(5000);
+    for height in 6..=85 {
+        assert_eq!(net.publish(0, height, bytes(height, 1000, 0)), Ok(()));
+        net.run(200);
+    }
+    net.run(15_000);
+    for node in 1..3 {
+        net.start(node);
+        net.run(8000);
+    }
+    assert!([6, 30, 85].into_iter().all(|height| net.confirm(0, height).is_safe()));
 }

@@ -297,12 +297,18 @@ impl Copy {
 /// The open heights at which a returning witness can no longer learn what it has vouched for: its disk had no block there,
 /// and too many sources have pruned, closed or used them without a block to copy, as when that is disowned. Its own
 /// watermark need never pass them, since a position may hold that back.
+///
+/// A pruned height stays open if the node lists the header of its sole producer there, which has signed no other.
 fn unknowable(sources: &Sources<'_>, table: &Table) -> Spans {
+    let signed = table.newest_first().filter(|entry| entry.is_owned()).map(|entry| entry.height());
+    let signed = signed.filter(|height| table.roster().sole_producer(height.0).is_some());
+    let signed = Spans::from_iter(spans::of_heights(signed));
     let blind = Vec::from_iter(sources.sheets.iter().map(|(key, sheet)| {
         let used = sheet.names.values().filter(|name| {
             !name.is_held && !table.is_stored(BlockName { height: name.height, hash: name.hash })
         });
-        let heights = sheet.closed.highest_first().chain([Height::ZERO..=sheet.floor]);
+        let pruned = Spans::from_iter([Height::ZERO..=sheet.floor]).without(&signed);
+        let heights = sheet.closed.highest_first().chain(pruned.highest_first());
         (*key, Spans::covering(heights.chain(used.map(|name| name.height..=name.height)).collect()))
     }));
     let attested = spans::listed_by(&blind, |is_blind| sources.judges().is_third(is_blind));

@@ -665,7 +665,7 @@ impl Epochs {
         let posts = self.concerned().filter_map(|key| Some((key, self.roll.last(&key)?))).collect();
         let awaits_posts = self.concerned().any(|key| self.roll.last(&key).is_none());
         let may_have_served = self.may_be_restored && self.is_under_way(epoch);
-        let third = Candidate::third_member(epoch, roster).filter(|key| {
+        let third = Candidate::third_member(epoch, roster, post.phase).filter(|key| {
             let is_in_reach = roster.standing_of(key) == Standing::Public
                 || pins.iter().any(|pin| pin.key == *key);
             matches!(post.phase, Phase::Empty | Phase::Returning)

@@ -196,12 +196,12 @@ impl Sources<'_> {
 }
 
 impl Candidate<'_> {
-    /// The producer that two witnesses serve in a roster of three, or in one that may have grown from three. Either has
-    /// then confirmed its blocks, so one whose disk may be old or empty must hear the producer too.
-    pub fn third_member(epoch: &Epoch, roster: &Roster) -> Option<PublicKey> {
+    /// The producer that two witnesses serve in a roster of three. Either confirms its blocks, so one whose disk may
+    /// be old or empty must hear the producer too. An empty one does so in any roster that may have grown from three.
+    pub fn third_member(epoch: &Epoch, roster: &Roster, phase: Phase) -> Option<PublicKey> {
         let mut producers = roster.producers().iter().map(|&id| roster.member(id).key);
-        let were_three =
-            epoch.witnesses.len() == 2 && (roster.len() == 3 || roster.producers().len() == 1);
+        let may_have_grown = phase == Phase::Empty && roster.producers().len() == 1;
+        let were_three = epoch.witnesses.len() == 2 && (roster.len() == 3 || may_have_grown);
         producers.find(|key| were_three && !epoch.witnesses.contains(key))
     }
 
