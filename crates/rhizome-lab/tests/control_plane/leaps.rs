@@ -3,7 +3,6 @@
 use rhizome_mesh::{Height, Positions, Roster, Schedule};
 
 use crate::chain;
-use crate::custody::confirm_all;
 use crate::epochs::put;
 use crate::net::{Net, TURNS, members, roster};
 
@@ -183,9 +182,14 @@ fn nor_is_one_after_which_the_oldest_block_on_offer_is_still_live() {
     [0, 2, 3, 4, 5].into_iter().for_each(|node| net.start(node));
     net.stop(5);
     net.run(15_000);
-    confirm_all(&mut net, 11..=150);
-    net.start(5);
-    confirm_all(&mut net, 151..=400);
+    for height in 11..=400 {
+        while put(&mut net, 0, height).is_err_and(|error| error == "Busy") {
+            net.run(5);
+        }
+        if height == 150 {
+            net.start(5);
+        }
+    }
     net.run(10_000);
     assert_eq!(net.nodes[5].disk.floor, 368);
 }
