@@ -95,7 +95,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. Findings that are one bug share a file.
 
-## Open (44)
+## Open (24)
 
 | Bug | Found by |
 |---|---|
@@ -108,34 +108,14 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [B67. A hostile producer's early blocks use up their heights](b67-early-blocks-use-up-heights.md) | the project, as a documented limit |
 | [B76. After a double signature, a plain `GET` goes on giving the loser](b76-plain-get-gives-the-loser.md) | the project |
 | [B77. A node with an empty or old disk delivers blocks again](b77-lost-disk-delivers-again.md) | the project |
-| [Blocks on borrowed trees are late if all expected producers relay nothing](borrowed-trees-beside-sinkholes-are-late.md) | a test whose random draws had shifted |
-| [CL1. A far block that needs over 6.6 s never comes by hash](cl1-slow-block-never-comes-through-a-relay.md) | an outside tester of the clients |
 | [CO10. Two members with no stake keep a new network from starting](co10-members-without-stake-stop-a-founding.md) | an outside tester of the core |
-| [CO6. A false offer keeps a fetched block undelivered](co6-false-offer-keeps-a-block-undelivered.md) | an outside tester of the core |
-| [CP2. At a node that is short of CPU, live blocks wait behind catch-up](cp2-catch-up-starves-live-blocks.md) | the outside tester of nodes that are short of CPU |
-| [CP3. Links time out while their packets wait in the node's own socket](cp3-links-time-out-in-own-socket.md) | the outside tester of nodes that are short of CPU |
-| [CP4. A wiped follower that is short of CPU gives up blocks of a fast chain](cp4-starved-follower-gives-up-blocks.md) | the outside tester of nodes that are short of CPU |
-| [CP5. Loss that begins during a shortage of CPU cuts all rates](cp5-loss-during-a-shortage-cuts-rates.md) | the outside tester of nodes that are short of CPU |
-| [CP6. At a node that is short of CPU, a fetch by hash waits behind catch-up](cp6-by-hash-waits-behind-catch-up.md) | the outside tester of nodes that are short of CPU |
 | [A crash before a ban is synced gives the peer another batch](crash-before-a-ban-is-synced.md) | outside review |
 | [A large block from a far holder takes over 3 s by hash](far-large-block-is-late-by-hash.md) | measuring the fix of [C21](c21-false-offers-hide-a-holder.md) |
 | [On a fast line, a node that is short of CPU gets a block only when the load ends](fast-line-outruns-a-slow-node.md) | `scripts/relays.py`, once it kept ten blocks on their way |
 | [G6. After a handover, an emptied witness with over two thirds never returns](g6-large-witness-never-returns.md) | the outside tester of quorums |
 | [G7. Two of three stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md) | the outside tester of quorums |
 | [An image of a running producer can sign an unconfirmed height again](image-of-a-running-producer-signs-again.md) | the project, in the design of [numbered starts](../numbered-starts.md) |
-| [J1. A stream that the neighbours decline holds up its producer's other blocks](j1-declined-stream-holds-up-blocks.md) | the outside tester of the data path |
-| [J2. Relays drop a stream that needs over 4 s of the uplink, and blame its producer](j2-long-stream-is-dropped.md) | the outside tester of the data path |
-| [J3. A block that needs over 4 s of the uplink stands still, and breaks `stable`](j3-large-block-stands-still.md) | the outside tester of the data path |
-| [J4. Among judges, streamed blocks break `lean`](j4-streams-among-judges-break-lean.md) | the outside tester of the data path |
-| [J6. After 32 abandoned streams, a producer streams no more and does not say so](j6-streaming-stops-after-hang-ups.md) | the outside tester of the data path |
-| [J7. With `mtu = 9000`, a node on an ordinary lossy path falls ever further behind](j7-narrow-path-among-jumbo-frames.md) | the outside tester of the data path |
 | [K7. The backlog after a pause or a crash is late](k07-backlog-after-a-pause-is-late.md) | outside review |
-| [KB2. A block of an archive that has just returned gets a 404](kb2-returned-archive-is-not-asked.md) | a tester of the clients |
-| [KB4. A pin with an empty disk denies its follower's archive](kb4-new-pin-hides-its-followers-archive.md) | a tester of the clients |
-| [KB5. A node denies a block without asking its archive](kb5-connected-archive-is-not-asked.md) | a tester of the clients |
-| [KF1. Twins both get a 201 after a word during a partition](kf1-twins-after-a-word.md) | a tester of numbered starts |
-| [KF2. After an upgrade node by node, the producer refuses new heights until it restarts](kf2-409-after-a-slow-upgrade.md) | a tester of numbered starts |
-| [KF3. The word gets 204 before it is synced](kf3-word-is-not-synced.md) | a tester of numbered starts |
 | [A block is late if many of its producer's first hops fail](late-behind-failed-first-hops.md) | outside review |
 | [Blocks are late on machines that are short of CPU](late-on-busy-machines.md) | outside review |
 | [Blocks pile up behind a hidden producer's only sentry](lone-sentry-falls-behind.md) | a test whose random draws had shifted |
@@ -144,7 +124,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (40)
+## Partly fixed (44)
 
 | Bug | Found by |
 |---|---|
@@ -160,9 +140,13 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [C3 = P6. With few holders, catch-up takes far over 60 s](c03-catch-up-from-few-holders.md) | outside review |
 | [C21. Two hostile members hide a far holder from a search](c21-false-offers-hide-a-holder.md) | outside review |
 | [CO4. One lying pin of five has a follower deny a confirmed block](co4-one-lying-pin-denies-a-block.md) | a tester of the core |
+| [CP3. Links time out while their packets wait in the node's own socket](cp3-links-time-out-in-own-socket.md) | the outside tester of nodes that are short of CPU |
+| [CP4. A wiped follower that is short of CPU gives up blocks of a fast chain](cp4-starved-follower-gives-up-blocks.md) | the outside tester of nodes that are short of CPU |
+| [CP6. At a node that is short of CPU, a fetch by hash waits behind catch-up](cp6-by-hash-waits-behind-catch-up.md) | the outside tester of nodes that are short of CPU |
 | [E1. Relays without a host stop while too few keepers are up](e01-relays-stall-without-keepers.md) | the sixth edition of the fault mixes |
 | [E2. A hostile producer's block that most neighbours hold keeps a node unready](e02-hostile-blocks-keep-a-node-unready.md) | the sixth edition of the fault mixes |
 | [F4. Requests for hashes that nobody has delay a block that a neighbour holds](f04-absent-hashes-delay-a-block.md) | a tester of fetching |
+| [J4. Among judges, streamed blocks break `lean`](j4-streams-among-judges-break-lean.md) | the outside tester of the data path |
 | [K5. `lean` breaks when delays wander](k05-wandering-delays-break-lean.md) | outside review |
 | [K8. A producer whose line is out tells nobody to wait](k08-cut-off-producer-is-not-busy.md) | outside review |
 | [K9. A node exchanges pieces of one block with more than twelve peers](k09-more-than-twelve-peers.md) | outside review |
@@ -172,6 +156,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [KA3. One new disk of two witnesses denies a confirmed block](ka3-one-of-two-witnesses-denies-a-block.md) | a tester of the core |
 | [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [M11. A bad piece can go unseen, so its sender is not cut off](m11-bad-pieces-go-unseen.md) | outside review |
+| [MC6. After an upgrade, a disowning start marks confirmed blocks as abandoned](mc6-confirmed-blocks-are-marked-abandoned.md) | a tester of the operator's tools |
 | [N2 and K6. Bursts that lose most packets, but not all, cut the rate and make blocks late](n02-partial-bursts-cut-the-rate.md) | outside review |
 | [N4. A majority of slow relays makes the nodes on good lines late](n04-slow-relays-make-others-late.md) | outside review |
 | [N5 and P10. The first blocks after lines change are late](n05-block-after-a-change-of-lines-is-late.md) | outside review |
@@ -182,14 +167,13 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A hidden member notices late that its sentry has restarted](restarted-sentry-is-noticed-late.md) | a test of votes while nodes restart |
 | [A delay that rises under load is taken for a queue, and blocks take up to 22 s](rising-delay-cuts-the-downlink.md) | a tester of the promises, and traced by a tester of the fix of [K5](k05-wandering-delays-break-lean.md) |
 | [SR5. A sparse chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md) | a tester of the fixes to the store and rosters |
-| [A node whose cores are wholly used misses blocks until the load ends](starved-node-falls-behind.md) | a developer, when a test came to fail on its own seed |
 | [T22. A producer behind a closed NAT confirms nothing if a third of its witnesses are behind one too](t22-closed-nats-stop-confirmations.md) | a tester of the promises |
 | [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
 | [A producer that has no record of a 201 answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (446)
+## Fixed (479)
 
 | Bug | Found by |
 |---|---|
@@ -228,6 +212,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [B63. A roster with no `schedule` lets each producer take the others' heights](b63-silent-schedule-lets-any-sign.md) | the project, as a documented limit |
 | [B64. Any local user can read a node's messages](b64-any-user-reads-messages.md) | the project itself, with a script by the outside tester of the guards |
 | [B7. Other producers' blocks push out an accepted block](b7-other-producers-push-out-a-block.md) | the project's own audits, and shown by the outside tester of leads |
+| [Blocks on borrowed trees are late if all expected producers relay nothing](borrowed-trees-beside-sinkholes-are-late.md) | a test whose random draws had shifted |
 | [Part of a hidden producer's burst of small blocks is never confirmed](burst-is-never-confirmed.md) | a developer, from a tester's lead |
 | [C1, C2, C7, C19, U7, P2, R1. A node whose host is absent or behind never catches up](c01-position-decides-what-a-node-learns.md) | outside review |
 | [C4. With sparse heights, one hostile producer erases every node's window](c04-skipped-heights-erase-the-window.md) | outside review |
@@ -245,6 +230,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A block that is cancelled on its way to the disk can be denied, or stand in for another](cancel-while-storing-hides-a-block.md) | a tester of the core |
 | [The checker blames a producer that guards a block from just before a cut](checker-blames-a-guard.md) | the fault mixes |
 | [The audit's `chores` raises a false alarm](chores-raises-a-false-alarm.md) | a tester |
+| [CL1. A far block that needs over 6.6 s never comes by hash](cl1-slow-block-never-comes-through-a-relay.md) | an outside tester of the clients |
 | [CL2. A former founder of the simplex example, with an empty disk, finalises other blocks](cl2-wiped-founder-votes-in-an-old-epoch.md) | a tester of the clients |
 | [CL3. The Python chain stalls after its validators restart](cl3-python-chain-stalls-after-restarts.md) | a tester of the clients |
 | [CL4. The Python archive ends after its node has made a new token](cl4-archive-ends-at-a-new-token.md) | the outside tester of the clients |
@@ -254,12 +240,15 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [CO2. A successor whose term is far off erases every confirmed block](co2-successor-erases-the-chain.md) | a tester of the core |
 | [CO3. Under a third of the stake takes nodes into a far term, which erases them](co3-two-more-ways-into-a-far-term.md) | a tester of the core |
 | [CO5. After nine wrong leaps, a new key is no cure](co5-nine-leaps-end-the-chain.md) | a tester of the core |
+| [CO6. A false offer keeps a fetched block undelivered](co6-false-offer-keeps-a-block-undelivered.md) | an outside tester of the core |
 | [CO7. A liar has confirmed blocks answered with 409](co7-liar-has-confirmed-blocks-refused.md) | a tester of the core |
 | [CO8. A roll-back turns an emptied witness into a sound one](co8-rolled-back-witness-passes-for-sound.md) | a tester of the core |
 | [CO9. One early block lets a liar close a million coming heights](co9-early-block-opens-a-term-to-a-liar.md) | a tester of the core |
 | [A compressed upload is signed as the block](compressed-upload-is-signed.md) | a tester |
 | [A node stays unready for a confirmed block that finds no place](confirmed-block-finds-no-place.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [CP1. Seconds without enough CPU shut a member out for three minutes](cp1-shunned-after-a-shortage.md) | the outside tester of nodes that are short of CPU |
+| [CP2. At a node that is short of CPU, live blocks wait behind catch-up](cp2-catch-up-starves-live-blocks.md) | the outside tester of nodes that are short of CPU |
+| [CP5. Loss that begins during a shortage of CPU cuts all rates](cp5-loss-during-a-shortage-cuts-rates.md) | the outside tester of nodes that are short of CPU |
 | [A cut around the witnesses' seats leaves nodes ready without a confirmed block](cut-around-the-seats.md) | [the audit](../../audit/README.md#results), simulated |
 | [Loss and cuts wear out a node's lookouts](cut-in-two-steps.md) | reading, then simulated with 200 members |
 | [D1. After one write error, a request by hash gets 503 `disk` for good](d01-old-write-error-fails-a-fetch.md) | a tester of the store |
@@ -322,6 +311,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A client that half-closes its connection gets no answer](half-closed-client-gets-no-answer.md) | a tester |
 | [A handover closes the height of a block that is beyond the horizon](handover-shuts-an-early-block.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [A handover to a newcomer stops a healthy network](handover-to-a-newcomer-stalls.md) | `a_producer_hands_over_at_a_height_*`, when epochs came |
+| [Hedges flood the downlink of a node that has just regained its links](hedges-flood-a-returning-node.md) | fault mix 810738, after a change had reshuffled it |
 | [Retiring a producer that has its own witnesses gives two 201s at one height](heir-confirms-beside-the-retired-producer.md) | a tester of the operator's changes |
 | [After a handover, a node is ready without a confirmed block that had a rival](heirs-hold-only-a-rival.md) | [the audit](../../audit/README.md#results), on real processes |
 | [One hidden witness swaps the whole jury](hidden-witness-swaps-the-jury.md) | a tester of the operator's changes |
@@ -339,7 +329,12 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [I8. The simplex example panics at a short timeout](i8-simplex-panics-at-a-short-timeout.md) | a tester of the clients |
 | [`init` lets producers take each other's heights, and entries get no salt](init-gives-no-turns.md) | reading |
 | [An island denies the blocks of a later term that has another jury](island-denies-the-next-terms-blocks.md) | a tester of the operator's changes |
+| [J1. A stream that the neighbours decline holds up its producer's other blocks](j1-declined-stream-holds-up-blocks.md) | the outside tester of the data path |
+| [J2. Relays drop a stream that needs over 4 s of the uplink, and blame its producer](j2-long-stream-is-dropped.md) | the outside tester of the data path |
+| [J3. A block that needs over 4 s of the uplink stands still, and breaks `stable`](j3-large-block-stands-still.md) | the outside tester of the data path |
 | [J5. Slow readers of beginnings keep whole blocks in memory](j5-slow-readers-of-beginnings.md) | the outside tester of streams |
+| [J6. After 32 abandoned streams, a producer streams no more and does not say so](j6-streaming-stops-after-hang-ups.md) | the outside tester of the data path |
+| [J7. With `mtu = 9000`, a node on an ordinary lossy path falls ever further behind](j7-narrow-path-among-jumbo-frames.md) | the outside tester of the data path |
 | [J8. `explain` misreads streamed blocks](j8-explain-misreads-streamed-blocks.md) | the outside tester of streams |
 | [Under jitter and bursts, an uplink stays a fifth above its line](jitter-hides-an-overshoot.md) | a developer, when `scenarios/bursty-loss.toml` came to break `polite` on its own seed |
 | [Joined runs outgrew a receiver's room for fragments](joined-runs-outgrow-reassembly.md) | a second reader |
@@ -348,6 +343,9 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [K12 and N11. The lab reported breaches that were its own](k12-lab-raises-false-alarms.md) | outside review |
 | [KA1. A restart and a handover confirm a second block](ka1-handover-confirms-an-inherited-loser.md) | a tester of the core |
 | [KA5. An emptied producer refuses confirmed bytes before it has their header](ka5-409-before-the-header-has-come.md) | a tester of the core |
+| [KB2. An archive that has returned is not asked again](kb2-returned-archive-is-not-asked.md) | a tester of the clients |
+| [KB4. A pin with a new disk hides its follower's archive](kb4-new-pin-hides-its-followers-archive.md) | a tester of the clients |
+| [KB5. A node says "no" without asking its archive, or after a failed read](kb5-connected-archive-is-not-asked.md) | a tester of the clients |
 | [KB6. Messages to a member behind loss fill the uplink, and others are lost](kb6-lossy-member-fills-the-uplink.md) | a tester of the clients |
 | [KB7. `Questions::next` never returns after a stop](kb7-questions-never-end.md) | a tester of the clients |
 | [KC1. Among unequal windows, disks that are replaced in turn lose blocks](kc1-short-windows-refute-old-blocks.md) | a tester of the operator's tools |
@@ -361,6 +359,9 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [KE1, KE2, KE4, KE5. Some leaps lose their probation, or get none](ke1-restart-ends-a-probation.md) | a tester of [the probation](../leaps.md) |
 | [KE3. A producer that has restarted since a leap refuses the new signer's blocks](ke3-recalled-leap-outlives-its-key.md) | a tester of [the probation](../leaps.md) |
 | [KE6. One of several producers forges the stride, and is trusted in its far term](ke6-forged-stride-opens-a-far-term.md) | a tester of the fix of [SR5](sr5-sparse-chain-stalls-at-a-change-of-key.md) |
+| [KF1. Twins both get a 201 after a word during a partition](kf1-twins-after-a-word.md) | a tester of numbered starts |
+| [KF2. After an upgrade node by node, the producer refuses new heights until it restarts](kf2-409-after-a-slow-upgrade.md) | a tester of numbered starts |
+| [KF3. The word gets 204 before it is synced](kf3-word-is-not-synced.md) | a tester of numbered starts |
 | [A kill loses the trace of a block that was late within the last minute](kill-loses-a-late-trace.md) | a tester of the promises |
 | [L1. A long partition never heals if both sides get blocks](l01-long-partition-never-heals.md) | outside review |
 | [L2. A stranger silences a node with forged initiations](l02-replies-fill-the-send-buffer.md) | outside review |
@@ -400,6 +401,17 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [M9. Three liars make a node take 300 Mbit/s for 1,835](m09-liars-raise-the-uplink.md) | outside review |
 | [M10. Forty-eight producers together push a block out of memory](m10-duds-evict-a-block.md) | outside review |
 | [M12, M13. One neighbour can take nearly all of a node's catch-up uplink, and all its disk reads](m12-catch-up-is-not-shared.md) | a developer |
+| [MA1. `client.py follow` ends if its node loses a disk just after a delivery](ma1-follow-ends-when-its-node-loses-a-disk.md) | a tester of the core |
+| [MA3. Witnesses that are restored in turn deny pruned blocks, and confirm their heights again](ma3-restored-witnesses-confirm-a-pruned-height.md) | a tester of the core |
+| [MA4. Three nodes confirm with one other copy, although the settings ask for two](ma4-three-nodes-settle-below-the-setting.md) | a tester of the core |
+| [MA5. On a fast chain, an absence passes for a leap](ma5-absence-passes-for-a-leap.md) | a tester of the core |
+| [MA6. Followers that were down together never settle their absence](ma6-followers-wait-on-each-other.md) | a tester of the core |
+| [MB2. A `Transport` does not record a rival that it signs beside a known block](mb2-transport-forgets-its-rival.md) | a tester of the clients |
+| [MB6. Once its judge has refused 17 old headers, a node asks for no older block](mb6-refused-headers-hide-older-blocks.md) | a tester of the clients |
+| [MC1. A mistyped word that is corrected leaves gaps, and lets a leap pass](mc1-mistyped-word-is-not-undone.md) | the testers of the core (MA2) and of the operator's tools |
+| [MC2. `rhizome publish` without `--height` gets 409 after a word above the last block](mc2-publish-stops-after-a-word.md) | the testers of the clients (MB1) and of the operator's tools |
+| [MC3. `config check` passes an unreadable `claims` or `evidence`](mc3-config-check-misses-claims.md) | a tester of the operator's tools |
+| [MC5. With one public member, replacing disks in turn loses blocks if other pins have shorter windows](mc5-short-windows-outvote-a-long-one.md) | a tester of the operator's tools |
 | [A migration drops the blocks of 0.1.0](migration-drops-blocks.md) | reading |
 | [N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come](n01-slow-node-delivers-nothing.md) | outside review |
 | [N3. One TCP flow beside the producer wears its rate down](n03-tcp-flow-wears-the-rate-down.md) | outside review |
@@ -452,8 +464,10 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A follower stays unready for a block that its pins do not deliver](pins-starve-a-follower.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [The manual's pipe confirms half a block if the builder dies](pipe-confirms-half-a-block.md) | the outside tester of other projects' faults |
 | [The disk stories of `cut-off` fail now and then, because the polluter has nothing to relay](polluter-has-nothing-to-relay.md) | a developer |
+| [A restarted producer signs heights that its neighbours have pruned, before its host gives the position](producer-without-position-signs-a-pruned-height.md) | a fault test whose random draws had shifted |
 | [`rhizome publish` advises a height from a node that is not ready](publish-advises-a-stale-height.md) | a tester of the clients and connectors |
 | [The Python client ends in a traceback if an answer is cut within its headers](python-client-fails-on-a-cut-answer.md) | a tester of the clients and connectors |
+| [A start takes 10 s if its questions are in step with bursts of loss](questions-in-step-with-bursts.md) | a fault test whose random draws had shifted |
 | [A block that waited to be signed is delivered after its rival](queued-block-follows-its-rival.md) | the audit |
 | [A producer that is a quorum alone waits for a first answer](quorum-of-one-waits-for-an-answer.md) | [the mixes of rosters](../roster-mixes.md), in two of 5,000 seeds |
 | [R2, C23, P14. A node is ready, and says 404, while headers that its neighbours hold have not entered](r02-stale-position-is-ready.md) | a tester of the core |
@@ -507,6 +521,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A hostile sentry, or a producer that shares one, can crowd out a hidden producer's polls](sentries-crowd-out-polls.md) | a developer, from a tester's lead |
 | [The simplex chain takes an unreadable `progress` file for genesis](simplex-takes-unreadable-progress-for-genesis.md) | a tester of the clients and connectors |
 | [The simplex example votes before its store has the block](simplex-votes-before-it-syncs.md) | a tester |
+| [A slow downlink that one block has filled is flooded by the next](slow-downlink-is-flooded-again.md) | the stored baseline, when seeds 1 and 5 of `uneven-bandwidth` came to break `polite` |
 | [Two small leads: a dry run that passes, and offload that stays on](small-leads-of-the-clients.md) | outside testers, by reading |
 | [Many small producers can erase the nodes that have no host](small-producers-lead-relays.md) | reading, once the witnesses had stakes |
 | [A sole witness proves a skip over a height that it has closed](sole-witness-proves-a-closed-skip.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
@@ -528,6 +543,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [Four stalled uploads make every other `PUT` `busy`](stalled-uploads-take-all-room.md) | a tester |
 | [With two witnesses, a producer and its standby both get a 201 at one height](standby-and-producer-share-two-witnesses.md) | a tester of the operator's changes |
 | [A mesh that is short of cores does not tell its publisher to wait](starved-mesh-never-says-busy.md) | a developer, once [the checker](k13-checker-passes-breaches.md) judged `stable` for cores |
+| [A node whose cores are wholly used misses blocks until the load ends](starved-node-falls-behind.md) | a developer, when a test came to fail on its own seed |
 | [`status` of a new network blames lost links](status-blames-lost-links.md) | a tester of the operator's tools |
 | [`status` says "ready and healthy" while 201s have stopped](status-hides-absent-witnesses.md) | a tester who replaced validators |
 | [Heights that never had a block are gaps after a producer's restart, or beside one unprovable skip](storm-gives-needless-gaps.md) | the audit |
@@ -570,6 +586,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [TL3. A leftover token locks the clients out of an open node](tl3-leftover-token-locks-clients-out.md) | a second tester of the fixes to the clients |
 | [TL4. Changing the token ends `client.py archive`](tl4-token-change-ends-the-archive.md) | a second tester of the fixes to the clients |
 | [A `Transport` forgets its cut-offs at a restart](transport-forgets-cut-offs.md) | a developer |
+| [A turncoat that its fellows have starved keeps its stripes](turncoat-that-was-starved-keeps-its-stripes.md) | a test whose random draws had shifted |
 | [U1 = S13. A block that came by hash first is not offered after a restart](u01-promoted-rival-is-not-recorded.md) | outside review |
 | [U5. A judging client that was away for some minutes gets next to no blocks](u05-judge-that-was-away-starves.md) | outside review |
 | [U6. Many fetches by hash at once starve each other](u06-many-fetches-starve-each-other.md) | outside review |
