@@ -152,3 +152,41 @@ fn a_large_vote_gets_its_turn_in_a_backlog_of_smaller_ones() {
     vote_steadily(&mut net, 551..1500, 1200, 18);
     assert_eq!(lost(&mut net, 440..1500), [0; 0]);
 }
+
+/// Open: see `journal/bugs/mb3-backlog-of-messages-takes-the-uplink.md`.
+#[test]
+#[should_panic(expected = "after 6 s")]
+fn the_backlog_of_an_outage_arrives_and_leaves_blocks_their_part_of_the_uplink() {
+    for outage_s in [6, 3, 8] {
+        let (mut net, mut admitted, mut busiest) = (Net::new(6, &[], 0.0), Vec::new(), 0);
+        let mut refused_in = Vec::new();
+        net.one_way_ms = 75;
+        net.limit_uplink(0, 8);
+        for second in 0..25 {
+            if second == 4 {
+                net.isolate(0);
+            } else if second == 4 + outage_s {
+                net.cuts.clear();
+            }
+            let before = net.nodes[0].votes.counters.bytes;
+            for number in 100 * second..100 * (second + 1) {
+                let vote = numbered(number, if number % 33 == 5 { 8000 } else { 800 });
+                if net.send(0, None, &vote).is_ok() {
+                    admitted.push(vote);
+                } else {
+                    refused_in.push(second);
+                }
+                net.run(10);
+            }
+            busiest = busiest.max(8 * (net.nodes[0].votes.counters.bytes - before));
+        }
+        net.run(11_000);
+        for node in 1..6 {
+            let got = net.got(node);
+            assert!(got == admitted, "{} of {} after {outage_s} s", got.len(), admitted.len());
+        }
+        assert!(busiest <= 7_200_000, "{busiest} bits in a second after {outage_s} s");
+        let recovery = 4..5 + 2 * outage_s;
+        assert!(refused_in.iter().all(|second| recovery.contains(second)), "{refused_in:?}");
+    }
+}

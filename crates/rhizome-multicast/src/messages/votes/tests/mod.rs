@@ -234,6 +234,25 @@ fn members_at_the_ends_of_two_chains_of_hidden_ones_reach_each_other() {
     }
 }
 
+/// Open: see `journal/bugs/mb4-messages-along-pins-are-lost.md`.
+#[test]
+#[should_panic(expected = "among 8")]
+fn votes_of_every_size_pass_six_relays_through_heavy_loss() {
+    for (count, hidden) in [(8, &[0, 1, 2, 5, 6, 7][..]), (6, &[0, 1, 4, 5])] {
+        let (mut net, last) = (row(count, hidden, 0.3), usize::from(count) - 1);
+        net.one_way_ms = 10;
+        net.measure_links();
+        let votes =
+            Vec::from_iter((0..12).map(|i| numbered(i, [12, 3000, 65_000][i as usize % 3])));
+        for vote in &votes {
+            net.send(0, Some(last as u32), vote).unwrap();
+            net.run(500);
+        }
+        net.run(10_000);
+        assert!(net.got(last) == votes, "{} arrive among {count}", net.got(last).len());
+    }
+}
+
 /// See `journal/bugs/rc7-messages-between-hidden-members.md`.
 #[test]
 #[should_panic(expected = "node 0 got")]

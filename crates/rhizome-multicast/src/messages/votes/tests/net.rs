@@ -5,11 +5,12 @@ use std::net::SocketAddr;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use rhizome_link::{DirectHead, PeerId};
+use rhizome_link::{DirectHead, Pacer, PeerId, Time, ip_overhead};
 use rhizome_overlay::{Identity, Member, MemberAddress, Role, Roster, Schedule};
 
 use super::super::{Surroundings, Vote, VoteError, Votes};
 use crate::config::Config;
+use crate::congestion::Congestion;
 use crate::fixtures::{at, config_among, identity, link, neighbourhood};
 use crate::messages::{MAX_VOTES_LEN, Messages};
 use crate::neighbourhood::Neighbourhood;
@@ -30,6 +31,8 @@ pub struct Node {
     pub longest_sent: usize,
     /// The members whose names it resolves to another node's address.
     pub misled: BTreeMap<PeerId, usize>,
+    /// Its line, if that is [narrow](Net::limit_uplink).
+    line: Option<Pacer>,
 }
 
 /// A sender, an addressee and a datagram.
@@ -60,6 +63,10 @@ pub fn newcomer(number: u16) -> Member {
 }
 
 impl Node {
+    fn has_room(&self, now: Time) -> bool {
+        self.line.as_ref().is_none_or(|line| line.available(now) >= 0)
+    }
+
     pub fn with<T>(&mut self, call: impl FnOnce(&mut Votes, &mut Surroundings<'_>) -> T) -> T {
         let Node { config, around, messages, votes, misled, .. } = self;
         let locate = &|peer| match misled.get(&peer) {
@@ -95,6 +102,7 @@ impl Net {
             opened: None,
             longest_sent: usize::MAX,
             misled: BTreeMap::new(),
+            line: None,
         };
         Net {
             nodes: roster.ids().map(node).collect(),
@@ -128,6 +136,23 @@ impl Net {
                 opened.insert(far);
             }
         }
+    }
+
+    /// Has every link know of the loss, as it does after a few seconds.
+    pub fn measure_links(&mut self) {
+        for Node { around, .. } in &mut self.nodes {
+            let mut links =
+                BTreeMap::from_iter(around.neighbours.iter().map(|(_, to)| (to.id, to.link)));
+            links.values_mut().for_each(|link| link.loss_out = self.loss as f32);
+            around.neighbours.refresh(at(self.ms), |peer| links.get(&peer).copied());
+        }
+    }
+
+    /// Gives a node a line of this rate, which it knows.
+    pub fn limit_uplink(&mut self, node: usize, mbit: u32) {
+        let node = &mut self.nodes[node];
+        node.around.congestion = Congestion::new(Some(mbit), None, Default::default());
+        node.line = Some(Pacer::new(node.around.congestion.uplink_rate(), 3000));
     }
 
     /// Cuts a node off from all the others, both ways.
@@ -169,9 +194,13 @@ impl Net {
         for _ in 0..ms {
             let now = at(self.ms);
             for (from, sender) in self.nodes.iter_mut().enumerate() {
-                while let Some((sending, datagram)) =
-                    sender.with(|votes, node| votes.poll_transmit(now, true, node))
-                {
+                while let Some((sending, datagram)) = {
+                    let has_room = sender.has_room(now);
+                    sender.with(|votes, node| votes.poll_transmit(now, has_room, node))
+                } {
+                    if let Some(line) = &mut sender.line {
+                        line.spend(now, datagram.len() + ip_overhead(sending.route.remote));
+                    }
                     assert!(datagram.len() <= MAX_VOTES_LEN);
                     let to = usize::from(sending.route.remote.port() - 7000);
                     self.expendable += usize::from(sending.is_expendable);
@@ -185,7 +214,8 @@ impl Net {
                         self.flying.push_back((self.ms + self.one_way_ms, (from, to, datagram)));
                     }
                 }
-                assert!(sender.votes.poll_timeout() > now, "a driver would spin");
+                let is_idle = sender.votes.poll_timeout() > now;
+                assert!(is_idle || !sender.has_room(now), "a driver would spin");
             }
             self.ms += 1;
             while let Some((_, sent)) = self.flying.pop_front_if(|(due, _)| *due <= self.ms) {
