@@ -33,7 +33,7 @@ class Host(Client):
     """All that a chain's host does at its node."""
 
     def __init__(self, client: Client, keys: list[str]) -> None:
-        super().__init__(client.node, client.host, client.journal)
+        super().__init__(client.node, client.host, client.journal, client.data)
         self.keys = keys
         self.archive: dict[tuple[int, str], bytes] = {}
         # The roster that the node should have, with its edition.

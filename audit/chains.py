@@ -24,7 +24,7 @@ from client import Journal, spawn
 from office_clients import watch
 from office_plans import HIDDEN, PINS, PUBLIC, RIVALS, Plan, roster_text
 from offices import Offices, Operator, main, until
-from testbed import Testbed
+from testbed import Testbed, demand_tokens
 
 
 class HttpOperator(Operator):
@@ -34,6 +34,7 @@ class HttpOperator(Operator):
         super().__init__(bed, journal, producers)
         self.hosts = [Host(client, bed.keys) for client in self.clients]
         self.clients = [*self.hosts]
+        demand_tokens(self.clients)
         self.signers: list[Signer] = []
         self.editions: list[str] = []
         self.is_founded = False
@@ -68,7 +69,7 @@ class Chain(Offices):
         if name == "throng":
             self.plan = Plan(stakes=dict(zip(PUBLIC, [1, 40, 300, 200, 150, 100, 60, 5, 2, 1, 1], strict=True)))
         else:
-            self.contest.interval_s = 0.5
+            self.contest.interval_s = 1
             self.plan = Plan(stakes=dict.fromkeys(PUBLIC, 10) | {RIVALS[1]: 30, 10: 30})
 
     def is_in_office(self) -> bool:
@@ -122,15 +123,12 @@ class Chain(Offices):
         self.bed.loss(0, [RIVALS[1]])
         until(5, lambda: self.hosts[RIVALS[1]].sign(height, rival) == 202)
         until(20, lambda: host.sign(height, block, why="stuck") == 202)
-        # Other producers' blocks would move the window, and nodes decline a block that they have pruned.
-        self.contest.producers = (host.node,)
         self.contest.go()
         self.run([(3, self.cut([]))], chain_check.ASIDE_S)
         self.operator.kill(host.node)
         self.operator.start(host.node)
         until(20, lambda: host.get(height, digest(block), why="aside") == 200)
         self.journal.note("aside", files=[file.name for file in self.bed.data(host.node).glob(f"blocks/{height}-*")])
-        self.contest.producers = self.operator.producers
         self.settle()
 
     def collect_evidence(self) -> None:

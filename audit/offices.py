@@ -65,7 +65,7 @@ class Operator:
 
     def __init__(self, bed: Testbed, journal: Journal, producers: tuple[int, ...]) -> None:
         self.bed, self.journal, self.producers = bed, journal, producers
-        self.clients = [Client(node, bed.host(node), journal) for node in NODES]
+        self.clients = [Client(node, bed.host(node), journal, bed.data(node)) for node in NODES]
         self.head, *self.entries = (bed.work / "net/roster.toml").read_text().split("[[member]]")
         if len(producers) == 1:
             self.head = re.sub("(?m)^(schedule|positions) = .*\n", "", self.head)

@@ -22,7 +22,7 @@ import stream_check
 from blake3 import blake3
 from client import BROKEN, Client, Journal, events, spawn
 from storms import Storm
-from testbed import Testbed
+from testbed import Testbed, demand_tokens
 
 MIB, CHUNK = 1 << 20, 50_000
 MISHAPS = ["none", "hang_up", "abandon", "stall", "kill", "kill", "pause", "twin", "same_twin", "intruder"]
@@ -32,6 +32,7 @@ class Streams(Storm):
     def __init__(self, bed: Testbed, journal: Journal, producers: int) -> None:
         super().__init__(bed, journal)
         self.producers, self.pool = producers, ThreadPoolExecutor(32)
+        demand_tokens(self.clients)
 
     def height_at(self, count: int) -> int:
         return count
@@ -78,8 +79,10 @@ class Streams(Storm):
         client, began, status, answer, sent, ended = self.clients[self.owner(height)], time.time(), 0, b"", 0, None
         stops = sorted({*range(CHUNK, len(block), CHUNK), cut, len(block)} - {0})
         with closing(http.client.HTTPConnection(client.host, 7002, timeout=40)) as connection, suppress(*BROKEN):
+            connection.connect()
             connection.putrequest("PUT", f"/v1/blocks/{height}?stream=true")
-            connection.putheader("Transfer-Encoding", "chunked")
+            for header in {"Transfer-Encoding": "chunked", **client.token()}.items():
+                connection.putheader(*header)
             connection.endheaders()
             with suppress(BrokenPipeError, ConnectionResetError):  # The node may have answered already.
                 for stop in stops:
@@ -94,7 +97,7 @@ class Streams(Storm):
             answer, status = response.read(), response.status
         client.note("put", began=began, ended=ended, sent=sent, height=height, status=status, answer=json.loads(answer or b"{}"),
                     hash=blake3(block).hexdigest(), size=len(block), why=why)
-        if b'"outdated"' in answer:
+        if b'"outdated"' in answer and client.may_be_outdated():
             client.ask("PUT", "/v1/highest-signed", '{"height": 0}')
         return status, sent
 
@@ -199,9 +202,11 @@ class Streams(Storm):
         self.is_over.set()
         striking.result()
         self.phase("limits")
+        for header in "", "Bearer " + "0" * 64:
+            refusals = [client.open("PUT", "/v1/highest-signed", '{"height": 0}', {"Authorization": header}).status for client in self.clients]
+            self.case("a change without the token", refusals, [401] * self.nodes)
         self.overstay()
         self.forget()
-        time.sleep(60)  # The wiped node has so long to catch up, and the burst below would prune its blocks within seconds.
         self.phase("pruning")
         for _ in range(165):
             self.sign(height := self.next_height(), self.build(height, (100 + height, 100)))

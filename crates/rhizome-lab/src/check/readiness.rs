@@ -4,14 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::history::{History, Node, SECOND, overlap};
+use super::history::{History, MILLISECOND, Node, SECOND, overlap};
 use super::{catch_up, finding};
 use crate::plan::NodeId;
 use crate::record::{Answer, Fact};
 use crate::report::Finding;
 
-/// No node knows of a cut at once. So a node may be ready for this long without a confirmed block.
-const STALE_FOR: u64 = 8 * SECOND;
+/// No node knows of a cut at once. So a node may be ready for 5 s without a confirmed block, and a probe may take
+/// a little longer to see that it no longer is.
+const STALE_FOR: u64 = 5 * SECOND + 100 * MILLISECOND;
 /// A node must notice a longer pause than this, and then has no such allowance.
 const LONG_PAUSE: u64 = SECOND;
 

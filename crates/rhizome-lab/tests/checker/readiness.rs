@@ -39,15 +39,15 @@ fn pause(run: Run, from: f64, to: f64) -> Run {
 }
 
 #[test]
-fn a_node_may_be_ready_without_a_confirmed_block_for_8_s_in_any_partition() {
+fn a_node_may_be_ready_without_a_confirmed_block_for_5_s_in_any_partition() {
     probed().holds("up-to-date");
-    cut(lacking(), 23.0).add(32.9, unready(2)).holds("up-to-date");
-    cut(lacking(), 23.0).add(33.1, unready(2)).breaks("up-to-date", "ready without block 3");
+    cut(lacking(), 23.0).add(30.0, unready(2)).holds("up-to-date");
+    cut(lacking(), 23.0).add(30.2, unready(2)).breaks("up-to-date", "ready without block 3");
     let flickers = lacking().add(30.0, unready(2)).add(50.0, ready(2)).add(50.001, unready(2));
     flickers.breaks("up-to-date", "ready without block 3");
-    lacking().deliver(2, 11, 3, 32.9).holds("up-to-date");
-    lacking().deliver(2, 11, 3, 33.1).breaks("up-to-date", "ready without block 3");
-    lacking().kill(2, 32.9).holds("up-to-date");
+    lacking().deliver(2, 11, 3, 30.0).holds("up-to-date");
+    lacking().deliver(2, 11, 3, 30.2).breaks("up-to-date", "ready without block 3");
+    lacking().kill(2, 30.0).holds("up-to-date");
 }
 
 #[test]
@@ -56,8 +56,8 @@ fn a_gap_a_dispute_or_the_windows_edge_settles_a_block() {
     lacking().add(30.0, Fact::Gap { node: 2, from: 3, to: 3 }).holds("up-to-date");
     lacking().add(30.0, dispute(2)).holds("up-to-date");
     lacking().add(30.0, dispute(1)).breaks("up-to-date", "block 3");
-    lacking().retaining(4).holds("up-to-date");
-    lacking().retaining(5).breaks("up-to-date", "block 3");
+    lacking().retaining(3).holds("up-to-date");
+    lacking().retaining(4).breaks("up-to-date", "block 3");
 }
 
 #[test]

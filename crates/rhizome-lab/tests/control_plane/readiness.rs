@@ -217,6 +217,22 @@ fn a_node_whose_position_is_far_behind_trusted_producers_is_not_ready_and_denies
 }
 
 #[test]
+fn with_the_witnesses_answers_it_catches_up_unaided() {
+    let mut net = Net::new(5, roster(members(5, 2), TURNS).with_positions(Positions::Trusted));
+    net.start_all();
+    net.tell([4], 0);
+    for step in 1..=100 {
+        if step <= 40 {
+            net.produce(step);
+        }
+        net.run(100);
+        let owed = 1..=step.saturating_sub(49).min(40);
+        assert!(!net.is_ready(4) || net.undelivered(4, owed) == 0, "it is ready without a block");
+    }
+    assert!(net.is_ready(4) && net.undelivered(4, 1..=40) == 0);
+}
+
+#[test]
 fn a_block_whose_header_waits_for_the_judge_is_not_denied() {
     let mut net = Net::new(5, roster(members(5, 1), Schedule::Any));
     net.start_all();
@@ -264,6 +280,34 @@ fn nodes_that_are_cut_off_together_deny_no_confirmed_block() {
     (net.nodes[6].side, net.nodes[7].side) = (1, 1);
     chain(&mut net, 1..=10, 2000, &[]);
     assert_ne!(net.get(7, 1), "404", "it denies a confirmed block");
+}
+
+/// Cuts two nodes off at each phase of their polls, and confirms a block without them.
+fn assert_unready_after_a_cut(within_ms: u64) {
+    for phase_ms in (0..2000).step_by(200) {
+        let mut net = Net::new(8, roster(members(8, 1), Schedule::Any));
+        net.start_all();
+        net.run(phase_ms);
+        assert!(net.is_ready(7));
+        (net.nodes[6].side, net.nodes[7].side) = (1, 1);
+        let cut_at = net.now;
+        chain(&mut net, [1], 100, &[]);
+        assert!(net.confirm(0, 1).is_safe());
+        net.run(within_ms - (net.now - cut_at).as_millis() as u64);
+        assert!(!net.is_ready(7), "it is ready without a confirmed block");
+    }
+}
+
+#[test]
+fn nodes_that_are_cut_off_together_are_not_ready_after_5_s() {
+    assert_unready_after_a_cut(5000);
+}
+
+/// Open: see `journal/bugs/b19-ready-outlasts-a-cut.md`.
+#[test]
+#[should_panic(expected = "it is ready without a confirmed block")]
+fn nor_are_they_after_2_s() {
+    assert_unready_after_a_cut(2000);
 }
 
 #[test]

@@ -120,9 +120,17 @@ fn a_new_key_confirms_blocks_under_the_leap_that_it_cures() {
 #[test]
 fn a_leap_that_the_chain_goes_on_from_is_no_gap() {
     let mut net = with_a_standby();
-    chain(&mut net, (1..=10).chain((1 << 40)..(1 << 40) + 1100), 50, &[]);
+    let (far, first) = (1 << 40, (1..=10).chain((1 << 40)..(1 << 40) + 200));
+    chain(&mut net, first.clone(), 50, &[]);
     for node in 2..8 {
-        assert!(net.nodes[node].disk.floor > 1 << 40);
+        assert_eq!((net.undelivered(node, first.clone()), net.is_ready(node)), (0, true));
+        assert_eq!(net.nodes[node].disk.gaps, []);
+    }
+    // The watermark passes the leap only once its probation has ended.
+    chain(&mut net, far + 200..far + 1100, 50, &[]);
+    for node in 2..8 {
+        assert!(net.nodes[node].disk.floor > far);
+        assert!(net.nodes[node].disk.blocks.len() <= 160);
         assert_eq!(net.nodes[node].disk.gaps, []);
     }
 }

@@ -50,12 +50,14 @@ fn a_file_that_is_cut_short_is_shown_and_not_used() {
 }
 
 #[test]
-fn an_unreadable_file_is_shown_and_stops_no_start() {
+fn an_unreadable_file_is_shown_and_not_used_and_stops_no_start() {
     for name in ["skips", "entered", "bulletins", "confirmed", "neighbours", "rates"] {
         let (disk, store) = delivered([]);
         write(&store, name).unwrap();
         disk.spoil_sectors(name, 0..1);
-        assert_shows(&try_open(&disk).unwrap().0, name);
+        let (store, found) = try_open(&disk).unwrap();
+        assert_shows(&store, name);
+        assert_eq!((found.skips.len(), found.entered.len(), found.bulletins.len()), (0, 0, 0));
     }
 }
 

@@ -145,21 +145,22 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let traces = Traces::new(Recorder::new(1 << 20), Some(dir.path().into()));
         let restarted = Traces::new(Recorder::default(), Some(dir.path().into()));
-        let is_saved = |height| {
+        let tenths_until_saved = |height| {
             traces.recorder.stage(Time::ZERO, height, Stage::Fetching);
             traces.record_late(Height(height));
-            (0..200).any(|_| {
+            (1..=200).find(|_| {
                 std::thread::sleep(Duration::from_millis(100));
                 restarted.covering(Height(height)).is_some()
             })
         };
-        let are_saved = std::thread::scope(|scope| {
+        let tenths = std::thread::scope(|scope| {
             scope.spawn(|| traces.run());
-            let are_saved = (1..=3).all(is_saved);
+            let tenths = Option::<Vec<_>>::from_iter((1..=3).map(tenths_until_saved));
             traces.close();
-            are_saved
+            tenths.expect("a kill would lose one")
         });
-        assert!(are_saved, "a kill would lose one");
+        // A busy machine may hold up one of them.
+        assert!(tenths[1].min(tenths[2]) <= 40, "{tenths:?}");
         assert_eq!(files(dir.path()).len(), 2);
     }
 }

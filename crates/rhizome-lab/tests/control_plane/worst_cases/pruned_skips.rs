@@ -9,8 +9,8 @@ use crate::net::{Net, TURNS, bytes, members, roster};
 
 /// Node 7 alone has a block 14 that skips 11 to 13. The producer loses its disk, and confirms 11, 12 and another 14.
 /// Node 7 returns once the rest have pruned those, and so many of the rest call all that they pruned proven.
-/// The `wiped` nodes lose their disks in turn before that. Gives the heights of the skip that node 7 passes in silence.
-fn passed_in_silence(liars: usize, wiped: &[usize]) -> Vec<u64> {
+/// The `wiped` nodes lose their disks in turn before that. The chain first rests for `rest_ms`.
+fn return_under_a_rivals_skip(liars: usize, wiped: &[usize], rest_ms: u64) -> Net {
     let mut net = Net::new(8, roster(members(8, 1), TURNS));
     net.nodes[7].config.retain_blocks = 300;
     net.start_all();
@@ -28,8 +28,7 @@ fn passed_in_silence(liars: usize, wiped: &[usize]) -> Vec<u64> {
         assert!(net.confirm(0, height).is_safe());
     }
     chain(&mut net, 15..=250, 50, &[]);
-    // Node 7 would still get the blocks while they linger.
-    net.run(15_000);
+    net.run(rest_ms);
     corrupt(&mut net, 1..=liars, |frame| {
         if let Frame::Names(page) = frame {
             let pruned = Height(1).max(*page.heights.start())..=page.floor.min(*page.heights.end());
@@ -46,8 +45,14 @@ fn passed_in_silence(liars: usize, wiped: &[usize]) -> Vec<u64> {
     chain(&mut net, 251..=480, 50, &[]);
     // A full table waits 5 s for a proof that might yet come.
     net.run(5000);
-    assert_eq!(net.undelivered(7, 11..=13), 3);
     assert!(net.nodes[7].disk.floor > 14, "{liars} liars hold the watermark back");
+    net
+}
+
+/// The heights of the skip that node 7 passes in silence, if it returns when the pruned blocks no longer linger.
+fn passed_in_silence(liars: usize, wiped: &[usize]) -> Vec<u64> {
+    let net = return_under_a_rivals_skip(liars, wiped, 15_000);
+    assert_eq!(net.undelivered(7, 11..=13), 3);
     Vec::from_iter((11..=13).filter(|&height| !net.nodes[7].disk.is_gap(height)))
 }
 
@@ -55,6 +60,15 @@ fn passed_in_silence(liars: usize, wiped: &[usize]) -> Vec<u64> {
 fn a_lying_minority_hides_no_confirmed_block_under_a_rivals_skip() {
     assert_eq!(passed_in_silence(0, &[]), [13]);
     assert_eq!(passed_in_silence(3, &[]), [13]);
+}
+
+#[test]
+fn nor_does_it_while_the_pruned_blocks_linger() {
+    for (liars, wiped) in [(0, &[][..]), (3, &[]), (3, &[4, 5, 6])] {
+        let disk = &return_under_a_rivals_skip(liars, wiped, 0).nodes[7].disk;
+        let is_told_once = |height| disk.is_gap(height) != disk.delivered.contains_key(&height);
+        assert_eq!([11, 12, 13].map(is_told_once), [true, true, false], "beside {liars} liars");
+    }
 }
 
 /// One that did would make the liars a majority with the asker.

@@ -1,0 +1,13 @@
+# B19. A node that is cut off says "ready" for up to 5 s
+
+**Status:** open. **Found by:** the project's own audits.
+
+**How it showed.** In `returns` and `islands`, real nodes that were cut off together said "ready" without confirmed blocks for up to 4.8 s. The audit's `caught_up` allows 2 s, and failed.
+
+**Cause.** The witnesses' word is good for 5 s, and a node asks for it every 2 s. [The manual](../../docs/guarantees.md#ready-and-404) promises those 5 s. Where seats are drawn, [a few nodes need 40 s](cut-around-the-seats.md).
+
+**Fix.** None was tried. No node sees a cut at once, unless each confirmation waits for every node's word to expire. A shorter time is possible: it takes more polls, and fewer lost ones would make a sound node unready.
+
+**Test.** `nor_are_they_after_2_s` in `crates/rhizome-lab/tests/control_plane/readiness.rs` is expected to fail. The test before it holds the node to 5 s, and so does the lab's `up-to-date`.
+
+**Cost.** None.
