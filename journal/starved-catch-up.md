@@ -41,7 +41,8 @@ The yield added little, and would let a producer stop catch-up by signing header
 A starved node's fetches by hash have the same limits, and were not measured. A node with CPU to spare is not affected.
 
 The chosen row is a single run, of the patch. The gap is a constant that suits these machines, and slower ones may need more. The run of 1,499 nodes was not repeated.
-The simulated case gains little: its worst block takes 1,697 ms for 1,787. So `nodes_that_share_their_cores_recover_from_a_partition` is expected to fail.
+The simulated case gains little: its worst block takes 1,697 ms for 1,787.
+With the rules of CP2 it holds `recovers` on seeds 1 to 8, where the worst block takes 1,277 to 1,443 ms. On seed 10 one takes 1,705 ms, so `they_recover_from_it_on_other_seeds_too` is expected to fail.
 
 ## The question for 490 real nodes
 

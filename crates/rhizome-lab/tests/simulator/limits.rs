@@ -224,9 +224,18 @@ fn nodes_with_an_eighth_of_a_core_each_are_on_time() {
 
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke recovers")]
 fn nodes_that_share_their_cores_recover_from_a_partition() {
-    assert_kept("recovers", &["crowded-partition"]);
+    assert_never_broken("recovers", [file("crowded-partition")]);
+}
+
+/// See `journal/starved-catch-up.md`. Most seeds hold, and each takes minutes, so one that does not goes first.
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "broke recovers")]
+fn they_recover_from_it_on_other_seeds_too() {
+    let seeds = [10].into_iter().chain(2..10).chain(11..=17);
+    let crowded = file("crowded-partition");
+    assert_never_broken("recovers", seeds.map(|seed| Scenario { seed, ..crowded.clone() }));
 }
 
 #[test]
