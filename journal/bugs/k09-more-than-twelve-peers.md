@@ -64,3 +64,5 @@ Of 50 other runs with polluters, among 18, 24 and 40 nodes, 49 have the same fig
 
 **Cost.** A stuck node whose own twelve are used up, and whose new holders are all full, waits 1 to 2 s longer. If that happens as the block ceases to be live, it may wait for the next attempt.
 Nodes that lack a forged block, and keep passing parts of it to each other, claim no waiver until that ends or a host asks.
+
+**What remains.** Draw 402029, whose producers lose 88 % of their packets for 24 s, still gives a producer 13 or 14 peers on 3 of 11 seeds. We did not trace those runs. `a_stalled_block_has_twelve_peers_too` expects that.
