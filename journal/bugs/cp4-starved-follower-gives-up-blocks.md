@@ -7,6 +7,7 @@
 **Cause.** In part it is [CP2](cp2-catch-up-starves-live-blocks.md): 5,700 pieces waited to be verified. From reading, missed blocks also give way to urgent live ones, and there always is one.
 
 **Fix.** Those of CP2 and [CP3](cp3-links-time-out-in-own-socket.md) keep the new blocks in the simulator. On real processes, on a machine that was busy with other work, the follower still had 21 gaps beside 12 loops, and 12 before. The chain ran faster in the first of those runs.
+Beside 20 loops it had 79 gaps, 40 of them newer than its start, at 14 blocks a second. Before, it had 53 and 1, at under 10. So a change for the worse is not ruled out.
 
 **What failed.** We let a block that is about to be pruned stop giving way. That saved no block in the simulator, and made the median live block take 841 ms for 330. Real runs had 29 gaps for 21, and 47 for 112 beside 20 loops.
 Still untried: leaving out the oldest blocks, which such a node cannot finish before they are pruned.

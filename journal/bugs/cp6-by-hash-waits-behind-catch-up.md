@@ -7,6 +7,6 @@
 **Cause.** It is probably that of [CP2](cp2-catch-up-starves-live-blocks.md). The queue of pieces was not observed here.
 
 **Fix.** The rules for CP2 bound what waits ahead of such a block. In one real run, on a machine that was busy with other work, four fetches all got 200, but in 2.5 to 4.5 s.
-The node used 0.4 to 0.8 s of CPU during each. A block cost it 0.22 s, and so did the live one that came every 2 s. That leaves little for catch-up to have taken, but the case has not been seen to hold.
+The node used 0.4 to 0.8 s of CPU during each. A block cost it 0.22 s, and so did the live one that came every 2 s. In a second run they took 1.3 to 1.8 s, which holds.
 
 **Test.** There is none. CP2's test fetches nothing by hash.
