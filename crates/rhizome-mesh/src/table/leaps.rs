@@ -37,8 +37,8 @@ pub(super) struct Leaps {
     has_both_sides: bool,
     /// Below this height, what looks like a leap is only blocks that this node has missed.
     missed_below: Height,
-    /// When this node had learnt its neighbours' heights after its start or last absence, or `Time::MAX`.
-    pub in_touch_since: Time,
+    /// When this node had learnt its neighbours' heights after its start or last absence, if it has.
+    pub in_touch_since: Option<Time>,
 }
 
 impl Table {
@@ -70,7 +70,7 @@ impl Table {
 
     /// Says since when this node has been in touch with its neighbours, if it is.
     pub fn set_in_touch(&mut self, since: Option<Time>) {
-        self.leaps.in_touch_since = since.unwrap_or(Time::MAX);
+        self.leaps.in_touch_since = since;
     }
 
     /// The witnesses have shown that the [doubted](Self::doubted_leap) leap is none, or is final.
