@@ -436,3 +436,61 @@ fn a_short_window_does_not_have_returning_witnesses_close_a_sole_producers_block
     }
     assert!([6, 30, 85].into_iter().all(|height| net.confirm(0, height).is_safe()));
 }
+
+/// Node 4 has the long window. Node 5 has only missed the blocks, and a leap holds its watermark back.
+#[test]
+fn a_restored_witness_denies_no_block_that_only_a_longer_window_still_has() {
+    let mut net = Net::new(6, staked(6, 2..6));
+    [2, 3, 5].into_iter().for_each(|node| net.nodes[node].config.retain_blocks = 32);
+    net.start_all();
+    confirm_all(&mut net, 1..=10);
+    net.run(1000);
+    let backups = [2, 3].map(|node| (node, net.nodes[node].disk.clone()));
+    net.stop(1);
+    cut_off(&mut net, [5]);
+    confirm_all(&mut net, (11..=300).chain(5001..=5005));
+    net.run(15_000);
+    cut_off(&mut net, []);
+    net.run(15_000);
+    for (node, disk) in backups {
+        net.nodes[node].disk = disk;
+        net.start(node);
+        assert!(net.run_until(60_000, |net| is_healthy(net, node)));
+        net.run(5000);
+    }
+    net.stop(4);
+    net.run(8000);
+    for height in (173..=300).step_by(6) {
+        assert!([2, 3].iter().all(|&node| net.request(node, height) != "404"), "at {height}");
+    }
+}
+
+#[test]
+fn long_windows_that_are_restored_after_short_ones_during_a_probation_lose_nothing() {
+    let mut all = members(5, 1);
+    all[0].stake = 0;
+    let mut net = Net::new(5, roster(all, Schedule::Any));
+    for (node, kept) in [32, 32, 32, 600, 600].into_iter().enumerate() {
+        net.nodes[node].config.retain_blocks = kept;
+    }
+    net.start_all();
+    confirm_all(&mut net, 1..=10);
+    net.run(1000);
+    let backups = [1, 2, 3, 4].map(|node| (node, net.nodes[node].disk.clone()));
+    for height in (11..=900).chain(5001..=5005) {
+        while put(&mut net, 0, height).is_err_and(|error| error == "Busy") {
+            net.run(20);
+        }
+    }
+    net.run(15_000);
+    let held = net.nodes[4].disk.blocks.values().map(|block| block.name());
+    let names = Vec::from_iter(held.filter(|name| name.height.0 >= 310));
+    assert_eq!(names.len(), 596);
+    for (node, disk) in backups {
+        net.nodes[node].disk = disk;
+        net.start(node);
+        assert!(net.run_until(90_000, |net| net.is_ready(node) && is_healthy(net, node)));
+        let lacked = names.iter().filter(|&&name| !net.nodes[node].disk.has_file(name)).count();
+        assert!(node < 3 || lacked == 0, "node {node} lacks {lacked} blocks");
+    }
+}

@@ -265,8 +265,11 @@ impl Copy {
         self.owed = owed.into_iter().map(|(_, owed)| owed).min_by_key(|owed| owed.count)?;
         if is_returning {
             let (way, old) = (*done.first()?, candidate.limits);
-            let unknown =
-                if self.rest.is_some() { Spans::NONE } else { unknowable(&sources(way), table) };
+            let unknown = if self.rest.is_some() {
+                Spans::NONE
+            } else {
+                unknowable(&sources(way), &self.estates[0].1, table)
+            };
             if unknown.highest().is_none() {
                 return Some(Conclusion::Returned);
             }
@@ -295,24 +298,32 @@ impl Copy {
 }
 
 /// The open heights at which a returning witness can no longer learn what it has vouched for: its disk had no block there,
-/// and too many sources have pruned, closed or used them without a block to copy, as when that is disowned. Its own
-/// watermark need never pass them, since a position may hold that back.
+/// and too many sources have pruned, closed or used them without a block to copy, as when that is disowned. Or
+/// its window has no place for their block. Its own watermark need never pass them, since a position may hold that back.
 ///
-/// A pruned height stays open if the node lists the header of its sole producer there, which has signed no other.
-fn unknowable(sources: &Sources<'_>, table: &Table) -> Spans {
+/// A pruned height of its window stays open if the node lists the header of its sole producer there, which has signed no other.
+fn unknowable(sources: &Sources<'_>, estate: &Estate, table: &Table) -> Spans {
     let signed = table.newest_first().filter(|entry| entry.is_owned()).map(|entry| entry.height());
-    let signed = signed.filter(|height| table.roster().sole_producer(height.0).is_some());
+    let signed = signed
+        .take(table.retain())
+        .filter(|height| table.roster().sole_producer(height.0).is_some());
     let signed = Spans::from_iter(spans::of_heights(signed));
-    let blind = Vec::from_iter(sources.sheets.iter().map(|(key, sheet)| {
-        let used = sheet.names.values().filter(|name| {
-            !name.is_held && !table.is_stored(BlockName { height: name.height, hash: name.hash })
-        });
+    let dropped = |sheet: &Sheet| {
         let pruned = Spans::from_iter([Height::ZERO..=sheet.floor]).without(&signed);
-        let heights = sheet.closed.highest_first().chain(pruned.highest_first());
-        (*key, Spans::covering(heights.chain(used.map(|name| name.height..=name.height)).collect()))
+        Vec::from_iter(sheet.closed.highest_first().chain(pruned.highest_first()))
+    };
+    let old = Spans::covering(sources.sheets.values().flat_map(|sheet| dropped(sheet)).collect());
+    let blind = Vec::from_iter(sources.sheets.iter().map(|(key, sheet)| {
+        // A block that few hold is put off, unless the others may have dropped it.
+        let used = sheet.names.values().filter(|&&Name { height, hash, is_held, .. }| {
+            (!is_held || old.contains(height)) && !table.is_stored(BlockName { height, hash })
+        });
+        let used = used.map(|name| name.height..=name.height);
+        (*key, Spans::covering(used.chain(dropped(sheet)).collect()))
     }));
     let attested = spans::listed_by(&blind, |is_blind| sources.judges().is_third(is_blind));
     let blind = spans::listed_by(&blind, |is_blind| !sources.is_enough(&|key| !is_blind(key)));
+    let blind = Spans::covering(blind.highest_first().chain(estate.left_out(table)).collect());
     let delivered = table.newest_first().filter(|entry| entry.is_delivered);
     let inherited = table.inherited.newest_first().map(|block| block.header.height());
     // A liar must not have coming heights closed.

@@ -10,8 +10,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use rhizome_multicast::config::EARLY_BLOCKS;
 use rhizome_overlay::{PublicKey, Votes};
 use rhizome_wire::names::{BlockHash, BlockName, Height};
+use rhizome_wire::spans::{self, Span};
 
 use super::sources::Sources;
+use crate::survey::Sheet;
 use crate::table::Table;
 
 struct Claim {
@@ -47,7 +49,7 @@ impl Verdict {
                 && sources
                     .sheets
                     .get(key)
-                    .is_none_or(|sheet| sheet.floor_if_short_of(table.retain()) < height)
+                    .is_none_or(|sheet| !is_blind(sources, sheet, height, table))
         };
         let is_unsure = |key: &PublicKey| {
             sources.sheets.get(key).is_some_and(|sheet| sheet.closed.contains(height))
@@ -62,11 +64,18 @@ impl Verdict {
         Verdict {
             may_be_confirmed: !sources.is_enough(&lacks),
             is_stray: sources.is_stray(&|key| lacks(key) && !is_unsure(key)),
-            may_put_off: sources.may_put_off(holds),
+            may_put_off: sources.may_put_off(&|key| !lacks(key)),
             weight: sources.judges().weight(holds),
             backing,
         }
     }
+}
+
+/// Whether a source may have had a block at a height of this node's window, although it names none: its own window is
+/// shorter, or it has closed the height at a return.
+fn is_blind(sources: &Sources<'_>, sheet: &Sheet, height: Height, table: &Table) -> bool {
+    height <= sheet.floor_if_short_of(table.retain())
+        || sources.is_return() && sheet.closed.contains(height)
 }
 
 pub(super) struct Estate {
@@ -136,11 +145,9 @@ impl Estate {
         let (mut has_strays, mut put_off) = (false, BTreeMap::new());
         for (&name @ BlockName { height, hash }, holders) in &holders {
             let holds = |key: &PublicKey| holders.binary_search(&key).is_ok();
-            let blind = sources
-                .sheets
-                .values()
-                .filter(|sheet| height <= sheet.floor_if_short_of(table.retain()))
-                .count();
+            let blind = Vec::from_iter(
+                sources.sheets.values().map(|sheet| is_blind(sources, sheet, height, table)),
+            );
             let Verdict { may_be_confirmed, is_stray, may_put_off, weight, backing } = *(verdicts
                 .entry((holders, blind)))
             .or_insert_with(|| Verdict::of(sources, height, &holds, table));
@@ -152,11 +159,12 @@ impl Estate {
             }
         }
         claims.values_mut().for_each(|claims| claims.sort_by_key(|claim| Reverse(claim.weight)));
-        let is_short = claims.len() < table.retain()
-            && sources
-                .sheets
-                .values()
-                .any(|sheet| sheet.floor_if_short_of(table.retain()) > table.floor());
+        let newest = claims.keys().next_back().copied().unwrap_or(Height::ZERO);
+        let has_dropped = |sheet: &&Sheet| {
+            let closed = sheet.closed.highest_up_to(newest).filter(|_| sources.is_return());
+            closed.max(Some(sheet.floor_if_short_of(table.retain()))) > Some(table.floor())
+        };
+        let is_short = claims.len() < table.retain() && sources.sheets.values().any(has_dropped);
         Estate { claims, has_strays, put_off, refuted, is_short }
     }
 
@@ -194,6 +202,12 @@ impl Estate {
         }
         owed.names.reverse();
         owed
+    }
+
+    /// The heights whose blocks may have been confirmed, and have no place in this node's window.
+    pub fn left_out(&self, table: &Table) -> Vec<Span> {
+        let kept = BTreeSet::from_iter(self.window(table).map(|(height, _)| height));
+        spans::of_heights(self.claims.keys().rev().copied().filter(|height| !kept.contains(height)))
     }
 
     /// The heights that this node would keep, highest first. Those that push older ones out are counted apart, so

@@ -147,7 +147,7 @@ impl Sources<'_> {
         self.is_return() && epoch.witnesses.meets_every_quorum(denies)
     }
 
-    /// Whether it may take office before it knows that. The block can have been confirmed only if the witness's disk
+    /// Whether it may take office before it knows that, if only these members may have had the block. The block can have been confirmed only if the witness's disk
     /// is old, and a copy would make a producer's stray pass for a confirmed block.
     pub fn may_put_off(&self, holds: Votes<'_>) -> bool {
         self.is_return() && !self.judges().is_third(holds) && !self.candidate.is_heavy()
