@@ -99,7 +99,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. Findings that are one bug share a file.
 
-## Open (24)
+## Open (28)
 
 | Bug | Found by |
 |---|---|
@@ -107,6 +107,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [B104. A message that is sent just after its addressee's restart can be lost](b104-vote-is-lost-just-after-a-restart.md) | the project, in 9 of 94,530 messages of an audit |
 | [B12. A roster that was put is dropped after a lost disk or an edit of the roster file](b12-given-roster-is-dropped.md) | the project |
 | [B17. Heights that a producer skips across its restart are a gap](b17-skip-across-a-restart-is-a-gap.md) | [an audit](storm-gives-needless-gaps.md) |
+| [B19. A node that is cut off says "ready" for up to 5 s](b19-ready-outlasts-a-cut.md) | the project's own audits |
 | [B3. Blocks at rounds that never began count towards the window](b3-unused-rounds-count.md) | the project, as [the cost of an earlier fix](c04-skipped-heights-erase-the-window.md) |
 | [B52. A client that has lost a broken stream's bytes cannot fill that height](b52-broken-stream-binds-its-height.md) | the project |
 | [B67. A hostile producer's early blocks use up their heights](b67-early-blocks-use-up-heights.md) | the project, as a documented limit |
@@ -123,6 +124,9 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A block is late if many of its producer's first hops fail](late-behind-failed-first-hops.md) | outside review |
 | [Blocks are late on machines that are short of CPU](late-on-busy-machines.md) | outside review |
 | [Blocks pile up behind a hidden producer's only sentry](lone-sentry-falls-behind.md) | a test whose random draws had shifted |
+| [MB3. After an outage, small messages take the whole uplink, and large ones are lost](mb3-backlog-of-messages-takes-the-uplink.md) | a tester of the clients |
+| [MB4. At 25 to 30 % loss, messages along chains of pins are lost](mb4-messages-along-pins-are-lost.md) | a tester of the clients |
+| [MB8. A follower gets gaps for older blocks that its pin has refused](mb8-follower-lacks-older-refused-blocks.md) | a tester of the clients |
 | [N9. A node that is never idle believes in random loss for ever](n09-random-loss-is-believed-for-ever.md) | outside review |
 | [N10. `lean` breaks when blocks are rare](n10-rare-blocks-break-lean.md) | outside review |
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
@@ -177,7 +181,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (479)
+## Fixed (480)
 
 | Bug | Found by |
 |---|---|
@@ -416,6 +420,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [MC2. `rhizome publish` without `--height` gets 409 after a word above the last block](mc2-publish-stops-after-a-word.md) | the testers of the clients (MB1) and of the operator's tools |
 | [MC3. `config check` passes an unreadable `claims` or `evidence`](mc3-config-check-misses-claims.md) | a tester of the operator's tools |
 | [MC5. With one public member, replacing disks in turn loses blocks if other pins have shorter windows](mc5-short-windows-outvote-a-long-one.md) | a tester of the operator's tools |
+| [MD5. With unequal windows, restores in turn deny blocks, confirm a height again and lose blocks](md5-mixed-windows-restores-deny-and-lose-blocks.md) | a tester of [MA3](ma3-restored-witnesses-confirm-a-pruned-height.md)'s fix |
 | [A migration drops the blocks of 0.1.0](migration-drops-blocks.md) | reading |
 | [N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come](n01-slow-node-delivers-nothing.md) | outside review |
 | [N3. One TCP flow beside the producer wears its rate down](n03-tcp-flow-wears-the-rate-down.md) | outside review |
