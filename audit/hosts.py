@@ -36,7 +36,7 @@ class Net:
 
     def __init__(self, count, producers, turn=None):
         self.dir, self.count, self.producers, self.turn = tempfile.mkdtemp(), count, producers, turn
-        self.running, self.connections = {}, {}
+        self.running, self.connections, self.wiped = {}, {}, set()
         with open(f"{self.dir}/addresses", "w") as file:
             file.writelines(f"{self.host(i)}:{PORT}\n" for i in range(count))
         turns = ["--turn", str(turn)] if turn else ["--any-height"] * (producers > 1)
@@ -74,6 +74,7 @@ class Net:
         process.kill(), process.wait(), self.connections.pop(i, None)
         if wipe:
             shutil.rmtree(self.path(i, "data"))
+            self.wiped.add(i)
 
     def call(self, i, method, path, body=None):
         is_reused = i in self.connections  # The node closes idle connections.
@@ -102,7 +103,7 @@ class Net:
     def put(self, i, height, text="block", query=""):
         for _ in range(50):
             status, body = self.call(i, "PUT", f"/v1/blocks/{height}{query}", f"{text} {height}")
-            if b'"outdated"' in body:  # It has lost its disk, and gets the word of a client that keeps its bytes.
+            if b'"outdated"' in body and i in self.wiped:  # It gets the word of a client that keeps its bytes.
                 self.call(i, "PUT", "/v1/highest-signed", '{"height": 0}'), until(10, lambda: self.is_ready(i))
             elif b"busy" not in body:
                 break

@@ -20,12 +20,12 @@ def hidden(member): return re.sub("address = .*\n", "", member)
 def witnesses(net, nodes): return "witnesses = [%s]" % ", ".join(re.search('\nkey = (".*")', net.members[i])[1] for i in nodes)
 
 
-def reload(net, members, nodes):
-    """Only these nodes get the roster. It may disown blocks, as a fail-over does."""
+def reload(net, members, nodes, disown=False):
+    """Only these nodes get the roster. Only a fail-over may disown blocks."""
     with open(f"{net.dir}/net/roster.toml", "w") as file:
         file.write("[[member]]".join([net.head, *members]))
     for i in nodes:
-        assert net.call(i, "POST", "/v1/roster/reload?disown=true")[0] == 200
+        assert net.call(i, "POST", "/v1/roster/reload" + "?disown=true" * disown)[0] == 200
 
 
 def is_denied(net, node, height, holder=3):
@@ -40,10 +40,10 @@ def fail_over(on_the_island, away_s):
     first, standby, *relays = net.members
     net.roster([first, relay(standby), *relays]), net.form(range(8)), net.chain(range(1, 11)), time.sleep(1)
     net.cut([0, 7]), on_the_island(net)
-    reload(net, [relay(first), standby, *relays], range(1, 7))
+    reload(net, [relay(first), standby, *relays], range(1, 7), disown=True)
     assert until(20, lambda: net.put(1, 11) == 201)
     net.chain(range(12, 14), producer=1), time.sleep(away_s)
-    reload(net, [first, relay(standby), *relays], range(1, 7)), net.heal()
+    reload(net, [first, relay(standby), *relays], range(1, 7), disown=True), net.heal()
     assert until(20, lambda: net.put(0, 14) in (200, 201))
     time.sleep(8)
     was_denied = is_denied(net, 7, 12)

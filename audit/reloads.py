@@ -29,7 +29,7 @@ def demoted_during_a_put():
     first, standby, *relays = net.members
     net.roster([first, relay(standby), *relays]), net.form(range(12)), net.chain(range(1, 4)), time.sleep(1), net.cut([0, 7, 8])
     waiting = put_later(net, 0, 4, "one 4")
-    time.sleep(1), reload(net, [relay(first), standby, *relays], range(CONTROL, 12))
+    time.sleep(1), reload(net, [relay(first), standby, *relays], range(CONTROL, 12), disown=True)
     answer = waiting.getresponse()
     print(f"the waiting PUT gave {answer.status}: {answer.read()[:150]}")
     time.sleep(3), is_denied(net, 3, 4, holder=7), until(20, lambda: net.is_ready(1))

@@ -15,6 +15,7 @@ These are the open and partly fixed bugs, worst first.
 | Nodes prune their window for far blocks if [their host goes on from a wrong position](b2-far-position-removes-the-guard.md), or if they have none and [over a third of the producers lie](b4-keepers-lead-nodes-astray.md). | Restart nodes that were given a wrong position. Give the true one to every node that matters. |
 | Heights at which a removed producer [has had blocks delivered early](b67-early-blocks-use-up-heights.md) stay used up. | Skip them, and keep the horizon short. |
 | On a fast chain, a node with little more CPU than the live blocks need reports gaps [after a pause](cp3-links-time-out-in-own-socket.md), or [as a follower with an empty disk](cp4-starved-follower-gives-up-blocks.md). | Give it more CPU, and raise `retain_blocks`. |
+| An empty node [gets gaps for large blocks that a burst of small ones pushes out](b127-burst-prunes-what-an-empty-node-lacks.md) before it has fetched them. | Raise `retain_blocks` at its neighbours. |
 | A follower that was away [gets gaps for older blocks that its pins have refused](mb8-follower-lacks-older-refused-blocks.md). | Pin a member that has no judge. |
 | [A confirmed block may be forgotten](b11-upgrade-without-directories.md) if most nodes upgrade or roll back with empty directories. | Keep the directories, and put the `genesis` line in the roster. |
 

@@ -8,7 +8,7 @@
 
 **Fix.** Every start has a roll call. A peer counts once this node knows of the view that was final there when first heard. The engine starts from the newest certificate, which the store keeps.
 
-**Test.** `a_former_founder_that_returns_alone_with_an_old_disk_*` in `integrations/simplex/tests/stalls.rs`, and `a_peer_counts_only_once_*` in `src/bin/chain/roll_call.rs` there.
+**Test.** `a_former_founder_that_returns_alone_with_an_old_disk_*` and `validators_that_have_all_lost_their_disks_*` in `integrations/simplex/tests/stalls.rs`, and `a_peer_counts_only_once_*` in `src/bin/chain/roll_call.rs` there.
 
 **Cost.** A restarted validator votes only while most nodes run, followers included. Each certificate is synced. A validator that has lost its disk may still vote twice in views that were not yet final.
 

@@ -165,6 +165,16 @@ mod tests {
     }
 
     #[test]
+    fn quick_blocks_forgive_a_withholder_no_sooner() {
+        let mut node = Node::new();
+        node.block(0, |slot, _| if slot == 3 { Withheld } else { Served });
+        while node.now_ms < 31_000 {
+            node.block(0, |_, _| Served);
+            assert_eq!(node.suspects(), [3], "after {} ms", node.now_ms);
+        }
+    }
+
+    #[test]
     fn at_most_half_of_the_neighbours_are_convicted() {
         let mut node = Node::new();
         node.block(0, |_, _| Withheld);

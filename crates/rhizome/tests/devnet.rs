@@ -84,6 +84,30 @@ fn nodes_behind_lossy_links_recover_from_every_fault_and_the_records_say_so_agai
     assert_eq!(report(rhizome().arg("check").arg(dir.path().join("out"))), live);
 }
 
+/// The recorder gives the word to any producer that asks for it, so only the log tells.
+#[test]
+fn a_producer_needs_the_word_only_after_it_has_lost_its_disk() {
+    for (disk, needs_word) in [("intact", false), ("empty", true)] {
+        let (dir, mut command) = devnet(&format!(
+            "nodes = 4
+             warmup_s = 5
+             blocks = 10
+             block_sizes = [1300]
+             fault = [
+                {{ at_s = 2.1, for_s = 2, do = 'pause', nodes = 'node:0' }},
+                {{ at_s = 6.1, for_s = 1, do = 'stop', nodes = 'node:0' }},
+                {{ at_s = 10.1, for_s = 1, do = 'kill', nodes = 'node:0', disk = '{disk}' }},
+             ]"
+        ));
+        let live = report(command.args(["--out", "out"]));
+        for promise in ["right-bytes", "once", "fair"] {
+            assert_eq!(live["promises"][promise], "held", "{live:#}");
+        }
+        let log = fs::read_to_string(dir.path().join("out/logs/node-0.log")).unwrap();
+        assert_eq!(log.contains("highest-signed"), needs_word, "{log}");
+    }
+}
+
 #[test]
 fn a_polluter_beside_the_producer_is_cut_off_and_nothing_of_it_spreads() {
     let (_dir, mut command) =

@@ -182,6 +182,37 @@ fn a_former_founder_that_returns_alone_with_an_old_disk_founds_no_second_chain()
     advance(&network, &[0, 1, 2], 20)
 }
 
+/// Whether a process has this node's directory among its arguments.
+fn is_running(network: &Network, index: usize) -> bool {
+    let home = format!("{}\0", network.home(index).display());
+    let processes = std::fs::read_dir("/proc").into_iter().flatten().flatten();
+    let arguments =
+        processes.map(|process| std::fs::read_to_string(process.path().join("cmdline")));
+    arguments.flatten().any(|arguments| arguments.contains(&home))
+}
+
+/// They may stall: see `journal/bugs/kb1-simplex-validator-with-an-old-disk-forks.md`.
+#[test]
+fn validators_that_have_all_lost_their_disks_found_no_second_chain() -> Result<()> {
+    let mut network = start_all(5, "--founders 2")?;
+    advance(&network, &[0, 1, 2, 3, 4], 10)?;
+    (0..2).for_each(|index| network.kill(index));
+    // The validators alone may have known of their last final block.
+    let agreed = network.logs().iter().map(|log| log.executed.len()).min().unwrap_or(0);
+    (0..2).try_for_each(|index| std::fs::remove_dir_all(network.home(index)))?;
+    (0..2).try_for_each(|index| network.start(index, &[]))?;
+    std::thread::sleep(std::time::Duration::from_secs(15));
+    let number = |line: &String| line.split(',').next().map(str::to_owned);
+    for (index, log) in network.logs().iter().enumerate() {
+        let (old, new) = log.executed.split_at(agreed);
+        let rival = new.iter().find(|line| old.iter().any(|it| number(it) == number(line)));
+        ensure!(rival.is_none(), "node {index} executed another {rival:?}");
+        // A node ends if it is shown a final block of another chain.
+        ensure!(is_running(&network, index), "node {index} has ended");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_validator_that_leaves_fourteen_goes_on_following() -> Result<()> {
     let network = start_all(14, "--changes 0 --epoch-views 5")?;

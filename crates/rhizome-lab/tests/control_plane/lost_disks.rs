@@ -42,7 +42,8 @@ impl Draw {
         };
         let mut net = Net::new(count, roster(members(count, 1), Schedule::Any)).with_seed(seed);
         net.loss = *[0.0, 0.0, 0.1, 0.3].choose(&mut rng).expect("a choice");
-        let faults = ((count - 2) / 3).min(15);
+        // With the producer, these are the 21 that 64 seats can spare.
+        let faults = ((count - 2) / 3).min(20);
         let faulty: Vec<_> = Vec::from_iter(1..count).sample(&mut rng, faults).copied().collect();
         for &node in faulty.iter().filter(|_| rng.random()) {
             net.nodes[node].is_liar = true;

@@ -302,6 +302,38 @@ fn a_far_node_that_was_away_for_nearly_the_window_of_a_fast_chain_loses_nothing(
     (1..=10).for_each(|seed| return_to_a_fast_chain(125, seed));
 }
 
+/// Node 3 starts empty, on a line that needs over 20 s for the 64 blocks of 1 MB that the others hold. The chain goes
+/// on with small ones at this interval. Gives how many of the 64 it lacks after a minute.
+fn large_blocks_lacked(interval_ms: u64) -> usize {
+    let mut net = Net::new(4, roster(members(4, 1), TURNS));
+    net.nodes[3].config.downlink_mbit = Some(24);
+    net.start_all();
+    net.wipe(3);
+    for height in 1..=64 {
+        assert_eq!(net.publish(0, height, bytes(height, 1_000_000, 0)), Ok(()));
+        net.run(500);
+    }
+    net.start(3);
+    let small = (60_000 / interval_ms).min(165);
+    chain(&mut net, 65..65 + small, interval_ms, &[]);
+    net.run(60_000 - small * interval_ms);
+    let disk = &net.nodes[3].disk;
+    assert!((1..=64).all(|height| disk.is_gap(height) != disk.delivered.contains_key(&height)));
+    net.undelivered(3, 1..=64)
+}
+
+#[test]
+fn an_empty_node_on_a_slow_line_gets_the_newest_64_blocks_within_a_minute() {
+    assert_eq!(large_blocks_lacked(2000), 0);
+}
+
+/// Open: see `journal/bugs/b127-burst-prunes-what-an-empty-node-lacks.md`.
+#[test]
+#[should_panic(expected = "the holders have pruned them")]
+fn so_it_does_during_a_burst_of_small_blocks() {
+    assert_eq!(large_blocks_lacked(50), 0, "the holders have pruned them");
+}
+
 /// The most block files that a node has on a chain of 18 blocks a second, if its disk needs the time of two blocks
 /// to record a pruning. Node 5 is away for so many blocks.
 fn most_files_on_a_fast_chain(away: u64) -> usize {

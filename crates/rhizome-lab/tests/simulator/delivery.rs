@@ -64,8 +64,9 @@ fn the_reported_datagrams_are_near_the_least_that_a_relay_needs() {
     let datagrams = assert_held(&scenario, &run, &["on-time"]).datagrams_per_block.unwrap();
     // A block has 6,341 pieces.
     assert!((6341..9500).contains(&datagrams.received), "{datagrams:?}");
+    assert!((9059..14_000).contains(&datagrams.sent), "{datagrams:?}");
 
-    // In so small a mesh some relays send little and most send more, so the bound is on the mean.
+    // In so small a mesh some relays send little and most send more, so the mean has the bound too.
     let sent = run.records.iter().filter_map(|record| match record.fact {
         Fact::Datagrams { sent, .. } => Some(sent),
         _ => None,

@@ -98,6 +98,7 @@ fn slow_followers_do_not_make_a_hidden_producer_hold_its_blocks_back() {
     let runs =
         Vec::from_iter(on_seeds_up_to(8, behind_one_sentry()).map(|run| longest_waits(&run)));
     assert!(runs.iter().all(|waits| waits[1] < Duration::from_millis(600)), "{runs:?}");
+    assert!(runs.iter().all(|waits| waits[5] < Duration::MAX), "a block never came: {runs:?}");
     let on_time = runs.iter().filter(|waits| waits[5] < DEADLINE).count();
     assert!(on_time * 2 >= runs.len(), "{runs:?}");
 }

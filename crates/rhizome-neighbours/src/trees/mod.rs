@@ -559,6 +559,26 @@ mod tests {
     }
 
     #[test]
+    fn a_suspect_that_is_cleared_gets_stripes_again() {
+        let mut node = Node::new(PRODUCER, &[20; 12]);
+        let has_stripes = |node: &mut Node| {
+            let Neighbourhood { trees, neighbours, scores, .. } = &mut node.around;
+            trees.refresh_links(neighbours, scores, 9.0);
+            (0..12).for_each(|slot| node.hear(slot, Advertised::Nothing));
+            node.review();
+            let forest = node.around.trees.forest((PRODUCER, Size::Large)).unwrap();
+            (0..STRIPES).any(|stripe| forest.first_hop(stripe) == Some(0))
+        };
+        node.around.scores.observe(node.now, peer(0), Observation::Deaf);
+        assert!(!has_stripes(&mut node));
+        for _ in 0..20 {
+            node.around.scores.observe(node.now, peer(0), Observation::Behaved);
+        }
+        assert!(!node.around.scores.is_suspect(peer(0)));
+        assert!((0..800).any(|_| has_stripes(&mut node)));
+    }
+
+    #[test]
     fn a_first_hop_that_did_not_take_up_its_stripes_is_tried_again_later() {
         let mut node = Node::new(PRODUCER, &[20; 12]);
         let stripes_of_first = |node: &Node| {

@@ -96,7 +96,7 @@ impl Run {
         }
         for node in &self.nodes {
             while epoch(node).await <= before {
-                self.check_window(RETAINED, false).await;
+                self.check_window(false, false).await;
                 sleep(PAUSE).await;
             }
         }
@@ -113,8 +113,7 @@ impl Run {
                 PublishError::Disk(_) | PublishError::NotReady(_) | PublishError::Busy => {}
                 error => panic!("height {height}: {error}"),
             }
-            // A block that is signed may have taken its place in the window.
-            self.check_window(RETAINED - u64::from(may_be_signed), false).await;
+            self.check_window(may_be_signed, false).await;
             sleep(PAUSE).await;
         }
         self.blocks.push(bytes);
@@ -128,13 +127,16 @@ impl Run {
         }
     }
 
-    /// No node denies one of the `newest` confirmed blocks. With `waits`, each must come to serve them all.
-    async fn check_window(&self, newest: u64, waits: bool) {
-        for at in self.blocks.len().saturating_sub(newest as usize)..self.blocks.len() {
+    /// No node denies a confirmed block of the window. With `waits`, each must come to serve them all.
+    /// If the next block `may_be_signed`, it may have taken the place of the oldest.
+    async fn check_window(&self, may_be_signed: bool, waits: bool) {
+        for at in self.blocks.len().saturating_sub(RETAINED as usize)..self.blocks.len() {
+            let may_be_pruned = may_be_signed && at + RETAINED as usize == self.blocks.len();
             for node in &self.nodes {
                 loop {
                     match node.block(at as u64 + 1).await {
                         Ok(served) => break assert_eq!(served, self.blocks[at]),
+                        Err(BlockError::TooOld { .. }) if may_be_pruned => break,
                         Err(error @ (BlockError::Unknown | BlockError::TooOld { .. })) => {
                             panic!("height {} of {}: {error}", at + 1, self.blocks.len())
                         }
@@ -156,7 +158,7 @@ impl Run {
             Work::PublishAndPrune => {}
         }
         self.publish().await;
-        self.check_window(RETAINED, true).await;
+        self.check_window(false, true).await;
         let pruned = (self.blocks.len() as u64).saturating_sub(RETAINED);
         for node in &self.nodes {
             node.ready().await.unwrap();

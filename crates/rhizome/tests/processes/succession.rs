@@ -77,6 +77,21 @@ fn newcomers_that_would_be_a_quorum_need_the_line_that_the_refusal_gives() {
     assert!(warnings(&network.nodes[0], &of_their_own).contains(&line));
 }
 
+/// A start cannot tell such a roster from one that it has missed, and so takes it.
+#[test]
+fn newcomers_that_would_be_a_quorum_join_the_chain_of_members_that_restart_without_the_line() {
+    let (mut network, members, line) = two_of_seven();
+    let next = three(&members);
+    network.nodes[..2].iter_mut().for_each(Node::kill);
+    network.nodes[..4].iter_mut().for_each(|node| start_with(node, &next));
+    await_epoch(&network.nodes[0], 1, 3);
+    network.spread([2]);
+    for node in &network.nodes[2..4] {
+        node.await_blocks([1]);
+        await_status(node, &[&line]);
+    }
+}
+
 #[test]
 fn newcomers_with_over_two_thirds_of_the_stake_must_join_without_it_first() {
     let (mut network, members, line) = two_of_seven();

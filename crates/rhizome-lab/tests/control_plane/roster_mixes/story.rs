@@ -97,12 +97,6 @@ impl Story {
                 node.config.pins = outsiders.iter().map(unlisted).collect();
             }
         }
-        // A node cannot be ready without the blocks of its window, and gets none that its pins have pruned.
-        let narrowest =
-            cast.sentries.iter().map(|&node| net.nodes[node].config.retain_blocks).min();
-        for &node in &outsiders {
-            net.nodes[node].config.retain_blocks = narrowest.expect("a sentry");
-        }
         let mut story = Story {
             dice,
             net,

@@ -1,0 +1,71 @@
+# Second reading of the tests that changed for 0.5
+
+A model that wrote none of these changes compared the tests with `77238ca7`, and then went through the easings that stood in 0.4.0. All verdicts are model-labelled.
+They come from reading, unless a row names a run. No second reader has seen the tests that this reading added or tightened.
+
+It left two open bugs: [B127](bugs/b127-burst-prunes-what-an-empty-node-lacks.md), which gives gaps, and [B19](bugs/b19-ready-outlasts-a-cut.md).
+
+## Changes since 0.4.0
+
+| Test | Change | Verdict | Reason |
+|---|---|---|---|
+| `one_empty_disk_of_four_*`, `neither_a_node_nor_*` | The cut heals later. | The tests were wrong; as strict | They demanded a gap for a block that now [lingers](lingering.md) and is delivered. Both play the old timing too, and ask for exactly one of the two. |
+| `passed_in_silence` | The chain rests for 15 s. | **Was weaker; restored** | The old timing was gone. `nor_does_it_while_the_pruned_blocks_linger` plays it, with and without liars and lost disks. |
+| `a_leap_that_the_chain_goes_on_from_*` | 1,100 blocks for 200. | Wrong on the watermark; **was weaker; restored** | To pass a leap after 200 blocks was B1. But nothing looked at that moment any longer. The test now does, and bounds the disk at the end. |
+| `*_far_behind_trusted_producers_*` | The node's polls are lost, and the chain takes 1 s for 4. | **Was weaker; restored** | The old scene has a test again. There the node now fetches what the witnesses hold, and is ready without blocks of up to 2 s of age. The old "not ready" at one instant is not promised. The 5 s are, and it is held to them every 100 ms. |
+| `*_has_left_beyond_the_horizon` | Node 7 loses its requests. | Stricter | Its twin plays the old scene with the same assertions, and demands the block. |
+| `a_full_table_waits_*`, `a_node_that_cannot_ask_*` | No gap without a quorum. | The tests were wrong; as strict | Those gaps were false. The old outcome is asserted where a quorum answers, and the disk is bounded. |
+| The word in `Net`, the simulator, `power.py`, `crowd.py` and the tests on processes | A wiped producer gets it. | As strict | Only a lost disk gets it. Height 0 bars nothing, so the node must still refuse old heights by itself. `starts.rs` tests the refusal. |
+| The word in the audit's `client.py`, `streams.py` and `hosts.py` | Any `outdated` got it, with no record. | **Was weaker; restored** | A sound producer that needed a person would have passed. Now only a lost disk or a twin gets it. |
+| The devnet's word | Any `outdated` gets it. | **Weaker; a test added** | The recorder is unchanged, so a devnet's report still cannot show a needless word. `a_producer_needs_the_word_only_*` reads the log after a pause, a stop and a kill. |
+| The store's tests of a bad sector or inode in the log | They expect a start. | The tests were wrong; stricter | Both copies are synced now. They demand all that a client has seen, at each step of a power loss. An old mirror, and one of format 9, still stop the start. |
+| `the_note_of_an_earlier_stop_*`, `a_delivery_waits_for_two_syncs_*` | Deleted with the note; a delivery waits for the mirror. | By design | The wait is [B57's cost](bugs/b57-bad-sector-needs-an-operator.md). |
+| `an_unreadable_file_is_shown_*` | Split from the test of short files. | **Was weaker; restored** | It had lost the assertion that the file is not used. |
+| The store's tests of evidence, of `epoch`, of `segments` and of blocks that are set aside | Rewritten. | Stricter | Each has a successor. An unreadable `epoch` or `segments` now fails the start. |
+| `later_late_blocks_are_saved_*` (B114) | 20 s for 4. | **Was weaker; restored**, nearly | The quicker of two later blocks has the old 4 s, so that one stall of the machine does not fail it. |
+| The node's disk sweep | It left out the oldest block while the next may be signed. | The test was wrong; tightened | That block may be pruned. But it could also be denied, or have wrong bytes. Now only `too_old` passes. |
+| `newcomers_that_would_be_a_quorum_need_*`, `two_of_seven`, `an_embedded_node_demands_*` | `config check` refuses in place of the start, and nodes are ready first. | The tests were wrong; a test added | That refusal was [G2](bugs/g2-returning-node-refuses-the-roster-in-force.md). Nothing played the start that is now allowed. A new test does, and demands one chain. |
+| The two tests of `heeds_follower` | A follower is heard for another node's flood, at any height. | By design; as strict | A follower may be the only holder. It is still not heard unasked, for an unsigned query, or early for the host. |
+| `validators_that_have_all_lost_their_disks_*`, in the simplex example | Deleted, since it stalled. | **Was weaker; partly restored** | A test forbids the fork again. It failed in 6 of 7 runs without the fix, and passed 20 of 20 with it. [The stall](bugs/kb1-simplex-validator-with-an-old-disk-forks.md) still has no test. |
+| `a_block_that_is_left_behind_*`, `a_block_that_is_put_again_after_*`, the silent archive | `unconfirmed`, 200 and 503 for `too_old` and 404. | The tests were wrong; as strict | The old answers could deny a block. They are still asserted where they are true. |
+| `disowning.rs`, `pins.rs`, `upgraded_witnesses_*`, `roster_memory.rs` | More refusals and more cases. | Stricter | |
+| `blocks_of_an_outage_*` | Plain on four seeds, and an expected failure on a shorter chain. | As strict | The old one stopped at its first seed. |
+| `nodes_that_share_their_cores_recover_*` | Plain on one seed, and an expected failure on others. | Stricter | |
+
+Not read: the changes to the roster mixes' own harness, the tests of votes, `commands.rs`, `python.rs`, the transport's tests, `wire.rs`, the overlay's `roster.rs`, and unit tests inside source files.
+
+## Easings that stood in 0.4.0
+
+Each real run was played once, with a debug build on busy cores.
+
+| Id | Easing | Verdict | Reason |
+|---|---|---|---|
+| B117 | The test of a starved mesh was an expected failure. | Outdated | It is a plain test on all 16 seeds. |
+| B118 | `hub.toml` | Outdated | Every promise is demanded on eight seeds. |
+| B119 | Four members behind a lone sentry could take any time. | Tightened; **still weaker** | Every block must now come on all eight seeds. The old 1.5 s is [an expected failure](bugs/lone-sentry-falls-behind.md). |
+| B120 | `lines-fall` on seeds 22 to 40, for 22 to 120. | **Still weaker** | Simulated once, seeds 41 to 120 all kept `on-time`. The test does not play them, since they take some ten minutes of CPU. |
+| B121 | Mix 348 for 243. | The case was wrong | Mix 243 has no quorum. `witnessed.rs` plays one of two producers down. |
+| B122 | T22 expects that nothing is signed. | **Stands** | The test demands a 201, as ever. It is the bug that is worse. |
+| B123 | Seeds were carved out. | Partly outdated | The framer's and the stream's are plain again. `slow-majority` from seed 18 on is [an expected failure](bugs/n04-slow-relays-make-others-late.md). |
+| B126 | `aside` silenced the other producers. | **Restored** | With all three producers and the first interval, all 25 checks held on real nodes. |
+| B127 | `streams.py` slept for 60 s. | **Restored; an open bug** | It held with one producer, and [broke *catch_up*](bugs/b127-burst-prunes-what-an-empty-node-lacks.md) with three. |
+| B128 | Stories expect 503 until a refounding or a heal. | The stories were wrong | A 201 without a quorum allows a second one. Each still demands a 201 afterwards. |
+| B128 | Every reload said `?disown=true`. | **Restored** | Only the three reloads of a fail-over do. 23 stories were played on real nodes, and held. |
+| B129 | A start did not refuse a disowning roster. | Outdated | Such a node now objects, is not ready and confirms nothing, which four tests assert. A refusal would stop a node that had only been away. |
+| B130 | 503 where tests had a 201. | The tests were wrong | Three of five are no quorum. [The 201 is asserted](stricter-tests.md) with the same faults beside one. The island's producer needs `publish_copies = 0` to sign so far. |
+| B131 | The bound on datagrams moved to the mean. | **Restored** | Both are bounded now. |
+| B132 | Two tests of suspects were gone. | **Restored** | Quick blocks forgive nobody sooner, and a cleared suspect gets stripes. The verdicts at 3 s for 1.25 s stand. |
+| B133 | The tests of streams excuse a second store, and deafen a producer. | No easing of a promise | The excuse needs the producer's own read of that header. The deaf node plays the hostile producer. The renamed test was not read. |
+| B135 | The audit had no token. | **Partly restored** | `chains.py` and `streams.py` run with the default token, and the latter demands 401 without it. The other programmes still set `api_open`. |
+| B136 | `busy` without a quorum starts no clock. | The check was wrong | Such a producer must not prune. Both edges have tests in `checker/quorums.rs`. |
+| B137 | No 201 is owed with 22 members down. | The check was wrong | They may all have seats, and 42 of 64 are no quorum. |
+| B138 | `could_take_office`, `may_have_rivals` | **Stands** | They excuse a missing 201, never an answer. Their holes are unchanged. |
+| B139 | The mixes drew no follower with a wider window than its pins. | **Restored** | The plain and the wide mixes pass with it. The 75 s of `busy`, the cures and the heights that "ready" is judged on stand. |
+| B140 | Votes just after a restart are excused. | **Stands**, with [an expected failure](bugs/b104-vote-is-lost-just-after-a-restart.md) | The lab's rule is lax without an aim, but its three tests demand every owed vote, the first too. |
+| B141 | A backup is credited with forgotten events, and `binds` leaves a height out. | The checks were wrong | A log may forget, and 1,023 shared cursors prove the descent. That height's client gives [a false word](bugs/b24-false-word-frees-a-height.md), and `streaming.rs` tests a true one. |
+| B149 | *caught_up* failed under a verdict of "held", and the lab allowed 8 s for 5. | **Restored; an open bug** | The verdict is corrected, the lab allows 5.1 s, and the 2 s have [an expected failure](bugs/b19-ready-outlasts-a-cut.md). |
+| B150 | 6 s of grace after a heal. | **Stands**, with [an expected failure](bugs/k13-checker-passes-breaches.md) | |
+| B152 | `lost_disks.rs` stopped at 15 faults. | **Restored** | It goes up to 20 beside the producer's own. |
+
+**Not reached:** B124 (the baseline, which still lists two runs as breaking `neighbours`), B125 (the profiles' aims), B134 (the simulator's costs), B142 (`deadline` under faults),
+B143 to B148 (limits that the documents gained), and the rest of B152 (three bounds, and five kinds of attacker).
