@@ -3,7 +3,7 @@
 A model that wrote none of these changes compared the tests with `77238ca7`, and then went through the easings that stood in 0.4.0. All verdicts are model-labelled.
 They come from reading, unless a row names a run. No second reader has seen the tests that this reading added or tightened.
 
-It left two open bugs: [B127](bugs/b127-burst-prunes-what-an-empty-node-lacks.md), which gives gaps, and [B19](bugs/b19-ready-outlasts-a-cut.md).
+It left three open bugs: [B127](bugs/b127-burst-prunes-what-an-empty-node-lacks.md), which gives gaps, [B19](bugs/b19-ready-outlasts-a-cut.md), and [a false `unconfirmed`](bugs/appeal-calls-unsigned-bytes-signed.md).
 
 ## Changes since 0.4.0
 
@@ -69,3 +69,14 @@ Each real run was played once, with a debug build on busy cores.
 
 **Not reached:** B124 (the baseline, which still lists two runs as breaking `neighbours`), B125 (the profiles' aims), B134 (the simulator's costs), B142 (`deadline` under faults),
 B143 to B148 (limits that the documents gained), and the rest of B152 (three bounds, and five kinds of attacker).
+
+## Other runs
+
+Three more programmes were played once each to check the audit's changed clients, on saturated cores at a load of up to 190. `amnesia` held.
+
+| Programme | It broke | What is known |
+|---|---|---|
+| `hosted`, seed 1 | *signed_is_kept* | [A false `unconfirmed`](bugs/appeal-calls-unsigned-bytes-signed.md). |
+| | *resumes*, *no_needless_gap* | After `roll`, seven nodes were catching up for over 60 s, and a wiped producer had 13 gaps. No call got 401 or `outdated`. The cause is untraced, and no test shows it. |
+| `islands` | *caught_up* | [B19](bugs/b19-ready-outlasts-a-cut.md): ready 4.8 s after the cut. |
+| | *by_hash_at_once* | Two fetches just after a heal got 503 after 5 s. That check failed for 0.4.0 too. Untraced. |

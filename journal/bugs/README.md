@@ -27,6 +27,7 @@ These are the open and partly fixed bugs, worst first.
 | If two witnesses restart while a third is away, and one has a third of the stake, [a block that the judges refuse can get the true leader's a 409](ka2-inherited-stray-shuts-out-a-block.md). | Go on to a later height. |
 | Just after a roster of three with two witnesses has grown, [one restored backup can give a false 404](ka3-one-of-two-witnesses-denies-a-block.md). | Give that witness an empty disk instead. |
 | Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
+| A restarted producer without a quorum [says `unconfirmed` of bytes that it has not signed](appeal-calls-unsigned-bytes-signed.md), if the height has another producer's block. | Put the bytes again until you get a 200 or a 409. |
 | [A node that is cut off says "ready" for up to 5 s](b19-ready-outlasts-a-cut.md), without the blocks that are confirmed meanwhile. | Ask for the block, since each 404 is checked afresh. |
 | [A client that is given only an address believes whoever listens there](tk3b-client-without-a-token-believes-a-stranger.md), even its 201. | Give clients `--config` or the token's file. |
 | [A producer that is restored from an image of a running node](image-of-a-running-producer-signs-again.md) can sign an unconfirmed height again. | Give it `PUT /v1/highest-signed` after every restore, or use a remote signer. |

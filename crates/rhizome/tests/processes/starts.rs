@@ -4,8 +4,10 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
+use rhizome_node::Schedule;
 use serde_json::json;
 
+use crate::membership::{laid_out, roster, start_with};
 use crate::network::{Network, Node, block, eventually, rhizome};
 
 /// Block 2 reaches only node 1, which then goes down. The producer gets another disk, and other bytes for that height.
@@ -96,4 +98,27 @@ fn a_producer_that_is_killed_at_any_moment_of_its_starts_needs_no_word() {
         network.spread([height]);
     }
     assert!(!network.nodes[0].log().contains("outdated"));
+}
+
+/// Open: see `journal/bugs/appeal-calls-unsigned-bytes-signed.md`.
+#[test]
+#[should_panic(expected = "it calls bytes signed that it has not signed")]
+fn a_producer_that_restarts_without_a_quorum_does_not_call_a_losers_bytes_signed() {
+    let (mut network, members) = laid_out(5, |layout| layout.nodes[1].producer = true);
+    let all = roster(Schedule::Any, &members, &[0, 1, 2, 3, 4]);
+    network.nodes.iter_mut().for_each(|node| start_with(node, &all));
+    network.spread([1]);
+    network.nodes.iter().for_each(|node| node.await_office(5));
+    assert_eq!(network.nodes[1].publish(2, &block(2)).status, 201);
+    network.nodes[0].await_blocks([1, 2]);
+    network.nodes[0].publish(2, b"a loser").assert_error(409, "conflict");
+    network.nodes.iter_mut().for_each(Node::kill);
+    network.nodes[0].start();
+    let answer = network.nodes[0].request("PUT", "/v1/blocks/2?confirm=false", &[], b"another");
+    assert!([409, 503].contains(&answer.status), "{}", answer.json());
+    assert_ne!(
+        answer.json()["error"],
+        "unconfirmed",
+        "it calls bytes signed that it has not signed"
+    );
 }
