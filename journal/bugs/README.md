@@ -17,6 +17,7 @@ These are the open and partly fixed bugs, worst first.
 | On a fast chain, a node with little more CPU than the live blocks need reports gaps [after a pause](cp3-links-time-out-in-own-socket.md), or [as a follower with an empty disk](cp4-starved-follower-gives-up-blocks.md). | Give it more CPU, and raise `retain_blocks`. |
 | An empty node [gets gaps for large blocks that a burst of small ones pushes out](b127-burst-prunes-what-an-empty-node-lacks.md) before it has fetched them. | Raise `retain_blocks` at its neighbours. |
 | A follower that was away [gets gaps for older blocks that its pins have refused](mb8-follower-lacks-older-refused-blocks.md). | Pin a member that has no judge. |
+| On a fast chain, a returning node [whose host stalls again and again](me3-hiccups-slow-down-catch-up.md) can report gaps. | Give it cores of its own, and raise `retain_blocks`. |
 | [A confirmed block may be forgotten](b11-upgrade-without-directories.md) if most nodes upgrade or roll back with empty directories. | Keep the directories, and put the `genesis` line in the roster. |
 
 ### Wrong answers
@@ -55,6 +56,7 @@ These are the open and partly fixed bugs, worst first.
 | On a line of several Gbit/s, [a node with too little CPU for the load](fast-line-outruns-a-slow-node.md) may lack a block until the load ends, or until the window has passed it. | Give it four cores, and raise `retain_blocks`. |
 | Behind a single sentry, [8 MiB blocks can be late](lone-sentry-falls-behind.md), mostly if they come more often than every 2 s. | Give a hidden producer more sentries. |
 | A hidden member [gets a block late if all its sentries restart within 1.5 s](restarted-sentry-is-noticed-late.md). | Restart them 2 s apart. |
+| With `mtu = 9000`, a node on an ordinary path [gets more than `downlink_mbit`, and may get no blocks behind a slow line](me1-spare-fragments-escape-the-limits.md). | Choose an `mtu` that fits every path. |
 | A node whose round trips all take over a second [gets no blocks](no-link-at-a-round-trip-of-a-second.md), and says that it is not ready. | Give it a better line. |
 | A producer [gets no 201, and signs nothing after a start, if a third of its witnesses are behind closed NATs and share no neighbour with it](t22-closed-nats-stop-confirmations.md). | Forward their ports, or list `witnesses`. |
 | A sparse chain [says `busy` if its hosts name few of the heights that have blocks](x02-unnamed-blocks-compete-for-places.md). | Give every such height as a position. |
@@ -101,7 +103,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. Findings that are one bug share a file.
 
-## Open (28)
+## Open (30)
 
 | Bug | Found by |
 |---|---|
@@ -129,6 +131,8 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [MB3. After an outage, small messages take the whole uplink, and large ones are lost](mb3-backlog-of-messages-takes-the-uplink.md) | a tester of the clients |
 | [MB4. At 25 to 30 % loss, messages along chains of pins are lost](mb4-messages-along-pins-are-lost.md) | a tester of the clients |
 | [MB8. A follower gets gaps for older blocks that its pin has refused](mb8-follower-lacks-older-refused-blocks.md) | a tester of the clients |
+| [ME1, ME2. Spare fragments exceed `downlink_mbit`, and flood a narrow line](me1-spare-fragments-escape-the-limits.md) | a tester of [J7](j7-narrow-path-among-jumbo-frames.md)'s fix |
+| [ME3. A node with hiccups catches up more slowly, and can get gaps](me3-hiccups-slow-down-catch-up.md) | a tester of [CP2](cp2-catch-up-starves-live-blocks.md)'s fix |
 | [N9. A node that is never idle believes in random loss for ever](n09-random-loss-is-believed-for-ever.md) | outside review |
 | [N10. `lean` breaks when blocks are rare](n10-rare-blocks-break-lean.md) | outside review |
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
