@@ -80,3 +80,5 @@ Three more programmes were played once each to check the audit's changed clients
 | | *resumes*, *no_needless_gap* | After `roll`, seven nodes were catching up for over 60 s, and a wiped producer had 13 gaps. No call got 401 or `outdated`. The cause is untraced, and no test shows it. |
 | `islands` | *caught_up* | [B19](bugs/b19-ready-outlasts-a-cut.md): ready 4.8 s after the cut. |
 | | *by_hash_at_once* | Two fetches just after a heal got 503 after 5 s. That check failed for 0.4.0 too. Untraced. |
+
+`hosted` was played a second time with the same seed, at a load of 103 and with no compiler on its cores, and held. That points to a lack of CPU, and does not prove it.
