@@ -51,7 +51,7 @@ pub fn check(mut input: &[u8]) {
             assert_eq!(Packet::parse(&reply.to_vec()), Some(reply));
         }
         for lane in LANES {
-            while let Some(part) = outbound.poll_part(now, lane, 0.3) {
+            while let Some((part, _)) = outbound.poll_part(now, lane, 0.3) {
                 assert!(Packet::parse(&part).is_some());
                 parts_sent += 1;
             }

@@ -24,6 +24,8 @@ pub struct Gauge {
     tally: Tally,
     sent: f32,
     lost: f32,
+    /// The next tally counts the parts that were sent into an outage.
+    spans_outage: bool,
     round_trip: Option<Duration>,
 }
 
@@ -32,7 +34,16 @@ impl Gauge {
         self.tally = Tally::default();
     }
 
+    /// Leaves an outage out of the loss, which would otherwise multiply the backlog.
+    pub fn skip_outage(&mut self) {
+        self.spans_outage = true;
+    }
+
     pub fn record_tally(&mut self, tally: Tally) {
+        if std::mem::take(&mut self.spans_outage) {
+            self.tally = tally;
+            return;
+        }
         let sent = tally.sent.wrapping_sub(self.tally.sent) as f32;
         let arrived = tally.arrived.wrapping_sub(self.tally.arrived) as f32;
         let (sent, lost) = (self.sent + sent, (self.lost + sent - arrived).max(0.0));

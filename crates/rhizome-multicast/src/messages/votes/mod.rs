@@ -6,6 +6,7 @@
 //! - A vote is delivered at most once, and no clock of the day or disk has a part in that.
 //! - Until a vote is sent, a request is forwarded or a packet arrives, this keeps nothing, sets no timer and sends nothing.
 
+mod copies;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod gauge;
@@ -15,6 +16,7 @@ mod packet;
 mod ration;
 mod relays;
 mod shards;
+mod share;
 #[cfg(test)]
 mod tests;
 mod vote;
@@ -29,7 +31,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use rhizome_link::{Budget, DirectHead, Dropped, Pacer, PeerId, Sending, Time, ip_overhead};
+use rhizome_link::{Budget, DirectHead, Dropped, PeerId, Sending, Time, ip_overhead};
 use rhizome_overlay::PublicKey;
 
 use self::inbound::Inbound;
@@ -38,6 +40,7 @@ use self::packet::{Label, Packet, ShortKey};
 use self::ration::Ration;
 use self::relays::Relays;
 use self::shards::{Shape, Shards};
+use self::share::Share;
 pub use self::vote::{MAX_COMMITTEE, MAX_VOTE_LEN, Topic, Vote, VoteCounters, VoteError};
 pub use self::ways::Surroundings;
 use self::ways::{Cargo, Way, Ways};
@@ -51,6 +54,7 @@ const DOUBTFUL_DIVISOR: u64 = 16;
 const MAX_ARRIVED: usize = 4096;
 /// How often a node that seeks a member asks all members for their neighbours, after a first few times.
 const CANVASS_EVERY: Duration = Duration::from_secs(3);
+const FIRST_CANVASSES: u32 = 8;
 /// The least time between those first few.
 const CANVASS_GAP: Duration = Duration::from_millis(200);
 /// How often a member that is reached through relays is tried straight again.
@@ -90,9 +94,7 @@ pub struct Votes {
     agenda: [BTreeSet<(Time, PeerId)>; LANES.len()],
     /// For votes to all, and to each single member.
     rations: BTreeMap<Option<PeerId>, Ration>,
-    /// Each lane's share of the uplink. A vote's first round is charged at once, and any further part as it leaves.
-    /// A share in debt refuses new votes, and delays none that it has taken on.
-    shares: [Pacer; LANES.len()],
+    shares: [Share; LANES.len()],
     /// For packets that call for a reply or a relay, and that anyone could have replayed.
     stale: Budget,
     canvasses: Budget,
@@ -113,9 +115,9 @@ impl Votes {
             ways: Ways::new(blake3::derive_key("rhizome 1 address tokens", seed)),
             agenda: Default::default(),
             rations: BTreeMap::new(),
-            shares: [Pacer::new(1, 1 << 28); _],
+            shares: Default::default(),
             stale: Budget::per_second(2000, 500),
-            canvasses: Budget::new(CANVASS_EVERY, 8),
+            canvasses: Budget::new(CANVASS_EVERY, FIRST_CANVASSES),
             canvass_at: Time::ZERO,
             arrived: VecDeque::new(),
             needed: 0,
@@ -137,13 +139,12 @@ impl Votes {
         let addressees = to.map_or_else(|| node.others(), |one| vec![one]);
 
         // Small votes get half of the uplink and coded ones a quarter, so blocks always have the rest.
-        let (lane, divisor) = if shape.is_coded() { (Lane::Coded, 4) } else { (Lane::Small, 2) };
+        let (lane, divisor) = (Lane::of(shape), if shape.is_coded() { 4 } else { 2 });
         let uplink = node.around.congestion.uplink_rate();
-        let bits_per_s = uplink / divisor;
         let share = &mut self.shares[lane as usize];
-        share.set(now, bits_per_s, (2 * bits_per_s / 8) as usize);
+        share.set_rate(now, uplink / divisor);
         let ration = self.rations.entry(to).or_insert_with(Ration::for_sending);
-        if share.available(now) < 0 || !ration.take(now, shape) {
+        if share.is_in_debt(now) || !ration.take(now, shape) {
             return Err(VoteError::OverRation);
         }
         if to == Some(node.around.me) {
@@ -159,7 +160,7 @@ impl Votes {
                 .allow_doubtful(now, uplink / DOUBTFUL_DIVISOR / node.config.roster.len() as u64);
             outbound.push(now, Arc::clone(&shards), prior_loss);
             let first_round = outbound.take_unpaid();
-            self.shares[lane as usize].spend(now, first_round);
+            self.shares[lane as usize].charge(now, first_round);
             self.schedule(now, peer);
         }
         Ok(())
@@ -198,8 +199,12 @@ impl Votes {
 
     /// When [`poll_transmit`](Self::poll_transmit) next has something, if the uplink has room.
     pub fn poll_timeout(&self) -> Time {
-        let firsts = self.agenda.iter().filter_map(BTreeSet::first);
-        firsts.map(|&(at, _)| at).min().unwrap_or(Time::MAX)
+        let due = |lane: Lane| self.first_due(lane).max(self.shares[lane as usize].ready_at());
+        LANES.into_iter().map(due).fold(Time::MAX, Time::min)
+    }
+
+    fn first_due(&self, lane: Lane) -> Time {
+        self.agenda[lane as usize].first().map_or(Time::MAX, |&(at, _)| at)
     }
 
     /// The next datagram. Unless the uplink `has_room`, that is only a welcome or what this node relays.
@@ -216,7 +221,12 @@ impl Votes {
                 return Some((sending, datagram));
             }
             let is_due = |&lane: &Lane| {
-                has_room && self.agenda[lane as usize].first().is_some_and(|&(at, _)| at <= now)
+                let is_idle = self.first_due(lane) > now;
+                let share = &mut self.shares[lane as usize];
+                if is_idle {
+                    share.record_idle(now);
+                }
+                has_room && !is_idle && share.ready_at() <= now
             };
             let lane = LANES.into_iter().find(is_due)?;
             let (_, peer) = self.agenda[lane as usize].pop_first()?;
@@ -255,8 +265,10 @@ impl Votes {
             } else {
                 self.ways.send(now, (peer, Way::Straight), hello, node);
             }
-        } else if let Some(part) = voter.outbound.poll_part(now, lane, prior_loss) {
-            self.shares[lane as usize].spend(now, voter.outbound.take_unpaid());
+        } else if let Some((part, cost)) = voter.outbound.poll_part(now, lane, prior_loss) {
+            let share = &mut self.shares[lane as usize];
+            share.charge(now, voter.outbound.take_unpaid());
+            share.record_part(now, cost);
             self.ways.send(now, (peer, way), Cargo::Other(&part), node);
             if way != Way::Straight && now >= voter.straighten_at {
                 voter.straighten_at = now + STRAIGHTEN_EVERY;
@@ -339,15 +351,18 @@ impl Votes {
                 }
                 let is_ticket_new = welcome.ticket != label.session.ticket;
                 if (is_ticket_new || !self.voter(from).has_failed_by(now, way))
-                    && self.handle_answer(now, (from, way), label)
+                    && self.handle_answer(now, (from, way), label, node)
                 {
                     self.voter(from).outbound.handle_welcome(now, &welcome);
-                    self.ways.record_neighbours(from, &welcome.neighbours, node);
+                    // A canvass finds only one more member of a chain, and loss spoils many.
+                    if self.ways.record_neighbours(from, &welcome.neighbours, node) {
+                        self.canvasses = Budget::new(CANVASS_EVERY, FIRST_CANVASSES);
+                    }
                 }
                 Ok(())
             }
             Packet::Receipts(label, receipts) => {
-                self.handle_answer(now, (from, way), label);
+                self.handle_answer(now, (from, way), label, node);
                 self.counters.confirmed +=
                     self.voter(from).outbound.handle_receipts(label, &receipts);
                 Ok(())
@@ -366,7 +381,9 @@ impl Votes {
     ) -> Result<(), Dropped> {
         let head =
             DirectHead::parse(datagram).filter(|head| !head.is_reply).ok_or(Dropped::Malformed)?;
-        if node.find(head.to)? == node.around.me {
+        if self.ways.is_copy((outer.from, relays), datagram, node) {
+            Ok(())
+        } else if node.find(head.to)? == node.around.me {
             if relays.last() != Some(&outer.from) {
                 return Err(Dropped::Malformed);
             }
@@ -405,12 +422,25 @@ impl Votes {
     }
 
     /// Returns whether an answer is news. If so, its way is kept unless another works and is as short.
-    fn handle_answer(&mut self, now: Time, (from, way): (PeerId, Way), label: Label) -> bool {
+    fn handle_answer(
+        &mut self,
+        now: Time,
+        (from, way): (PeerId, Way),
+        label: Label,
+        node: &Surroundings<'_>,
+    ) -> bool {
         let voter = self.voter(from);
         let was_sought = label.session.ticket == 0 || voter.outbound.is_lost(now);
+        let was_absent = voter.outbound.is_absent(now);
         let is_news = voter.outbound.handle_answer(now, label);
         if is_news && (was_sought || way == Way::Straight) {
             voter.way = way;
+        }
+        if is_news && was_absent {
+            let backlog = voter.outbound.resume(now, node.around.neighbours.mean_loss_out());
+            for (share, bytes) in self.shares.iter_mut().zip(backlog) {
+                share.charge_backlog(now, bytes);
+            }
         }
         is_news
     }

@@ -4,7 +4,7 @@
 //! type II hybrid ARQ. While the member has given no ticket or does not answer, hellos look for it.
 //!
 //! A part is *doubtful* if it repeats a vote to a member that is silent, or to one that has had [ample](Pending::ample) parts
-//! of it. Such parts wait for the member's own small allowance, and no other part waits for a share of the uplink.
+//! of it. Such parts wait for the member's own small allowance.
 //!
 //! Invariant: a vote that may have been taken under one ticket is never sent under another.
 
@@ -17,7 +17,7 @@ use rhizome_link::{Pacer, Time};
 use super::gauge::{Gauge, parts_for};
 use super::packet::{Label, Packet, Part, Receipts, Session, Welcome};
 use super::ration::{self, Ration};
-use super::shards::{LEAST_WINDOW, Shards, WINDOW};
+use super::shards::{LEAST_WINDOW, Shape, Shards, WINDOW};
 
 /// A vote is given up after this long.
 const LIFETIME: Duration = Duration::from_secs(10);
@@ -49,6 +49,12 @@ pub enum Lane {
     Coded,
 }
 
+impl Lane {
+    pub fn of(shape: Shape) -> Lane {
+        if shape.is_coded() { Lane::Coded } else { Lane::Small }
+    }
+}
+
 struct Pending {
     shards: Arc<Shards>,
     number: u32,
@@ -58,7 +64,7 @@ struct Pending {
     /// When the next part is due.
     due: Time,
     sent: usize,
-    /// How many parts were charged to the lane's share when the vote was taken on.
+    /// How many parts were charged to the lane's share before they left.
     prepaid: usize,
     /// When the first part since the last receipt for this vote left, or [`Time::MAX`].
     unanswered_since: Time,
@@ -171,6 +177,24 @@ impl Outbound {
         now >= self.unanswered_since + SEEK_AFTER
     }
 
+    pub fn is_absent(&self, now: Time) -> bool {
+        now >= self.unanswered_since + ABSENT_AFTER
+    }
+
+    /// Gives each vote a whole round, for a member that was absent. Returns what that costs in each lane.
+    pub fn resume(&mut self, now: Time, prior_loss: f32) -> [usize; 2] {
+        self.expire(now);
+        self.gauge.skip_outage();
+        let (loss, mut backlog) = (self.gauge.loss(prior_loss), [0; _]);
+        for vote in &mut self.pending {
+            let shape = vote.shards.shape;
+            let parts = parts_for(shape.needed(), loss);
+            (vote.prepaid, vote.lacking, vote.round.0) = (vote.sent + parts, shape.needed(), 0);
+            backlog[Lane::of(shape) as usize] += parts * shape.part_cost();
+        }
+        backlog
+    }
+
     /// Whether the search has had no time yet for answers by other ways.
     pub fn is_newly_lost(&self, now: Time) -> bool {
         self.is_lost(now) && !self.is_lost(now - SEEK_AFTER)
@@ -210,7 +234,7 @@ impl Outbound {
 
     /// When the lane's next part is due, and the place of its vote.
     pub fn next_part(&self, now: Time, lane: Lane) -> Option<(Time, usize)> {
-        if self.session.ticket == 0 || now >= self.unanswered_since + ABSENT_AFTER {
+        if self.session.ticket == 0 || self.is_absent(now) {
             return None;
         }
         let is_coded = lane == Lane::Coded;
@@ -246,8 +270,13 @@ impl Outbound {
         vote.sent >= vote.ample() || (vote.has_had_a_round && is_silent())
     }
 
-    /// The lane's next part, as a packet's bytes, if one is due.
-    pub fn poll_part(&mut self, now: Time, lane: Lane, prior_loss: f32) -> Option<Vec<u8>> {
+    /// The lane's next part, as a packet's bytes and what it costs the uplink, if one is due.
+    pub fn poll_part(
+        &mut self,
+        now: Time,
+        lane: Lane,
+        prior_loss: f32,
+    ) -> Option<(Vec<u8>, usize)> {
         let (_, place) = self.next_part(now, lane).filter(|&(due, _)| due <= now)?;
         let (label, serial) = (self.label(now), self.next_serial);
         self.next_serial = serial.wrapping_add(1);
@@ -290,7 +319,7 @@ impl Outbound {
             }
             _ => {}
         }
-        Some(packet)
+        Some((packet, shape.part_cost()))
     }
 
     /// Records an answer, and returns whether it is to a later packet of this session than any before.
@@ -353,7 +382,6 @@ impl Outbound {
 
 #[cfg(test)]
 mod tests {
-    use super::super::shards::Shape;
     use super::*;
 
     #[test]

@@ -13,6 +13,7 @@ use std::net::SocketAddr;
 use rhizome_link::{Addresses, Budget, DirectHead, Dropped, PeerId, Route, Sending, Time};
 use rhizome_overlay::{PublicKey, Standing};
 
+use super::copies::{self, Seen};
 use super::packet::{HELLO_LEN, Label, MAX_NAMED, Packet, ShortKey};
 use super::relays::{Relays, ShortKeys, short_key};
 use super::whereabouts::{Tokens, Whereabouts};
@@ -81,6 +82,23 @@ impl Surroundings<'_> {
         Packet::Relay { relays, datagram }.to_vec()
     }
 
+    /// Whether a way has other relays than sentries.
+    fn is_along_pins(&self, relays: Relays) -> bool {
+        relays.iter().any(|&relay| !self.is_public(relay))
+    }
+
+    /// How many [`copies`] go to the `next` member of a way. Without a link to it, they go by the mean of the others.
+    fn copies_to(&self, next: PeerId, relays: Relays) -> usize {
+        if !self.is_along_pins(relays) {
+            return 1;
+        }
+        let links = self.around.neighbours.iter().map(|(_, to)| (to.id, to.link.loss_out));
+        let mean = || {
+            links.clone().map(|(_, loss)| loss).sum::<f32>() / links.clone().count().max(1) as f32
+        };
+        copies::count(links.clone().find(|&(id, _)| id == next).map_or_else(mean, |(_, loss)| loss))
+    }
+
     fn link(&self, peer: PeerId) -> Option<Route> {
         let path = self.around.neighbours.get(self.around.neighbours.slot_of(peer)?)?.link.path;
         Some(Route { remote: path.address, local: path.source })
@@ -109,12 +127,15 @@ struct Hop {
     whereabouts: Whereabouts,
     /// Whom it says that it relays to.
     neighbours: Vec<PeerId>,
+    /// It has named a hidden member.
+    has_led_on: bool,
     /// How many ways to it have been tried.
     turn: usize,
     /// What this node relays for it, whatever the others send.
     relayed: Budget,
     /// The same if it is hidden, and this node its sentry. All its votes come this way.
     relayed_as_sentry: Budget,
+    seen: Seen,
 }
 
 impl Default for Hop {
@@ -122,9 +143,11 @@ impl Default for Hop {
         Hop {
             whereabouts: Whereabouts::default(),
             neighbours: Vec::new(),
+            has_led_on: false,
             turn: 0,
             relayed: Budget::per_second(64, 256),
             relayed_as_sentry: Budget::per_second(16_384, 65_536),
+            seen: Seen::default(),
         }
     }
 }
@@ -176,12 +199,21 @@ impl Ways {
         label
     }
 
-    pub fn record_neighbours(&mut self, of: PeerId, named: &[ShortKey], node: &Surroundings<'_>) {
-        if !named.is_empty() {
-            let found =
-                named.iter().filter_map(|key| self.short_keys.find(&node.config.roster, key));
-            self.hops.entry(of).or_default().neighbours = found.collect();
+    /// Returns whether this is the first time that the member names a hidden one.
+    pub fn record_neighbours(
+        &mut self,
+        of: PeerId,
+        named: &[ShortKey],
+        node: &Surroundings<'_>,
+    ) -> bool {
+        if named.is_empty() {
+            return false;
         }
+        let found = named.iter().filter_map(|key| self.short_keys.find(&node.config.roster, key));
+        let hop = self.hops.entry(of).or_default();
+        hop.neighbours = found.collect();
+        let leads_on = hop.neighbours.iter().any(|&id| !node.is_public(id));
+        leads_on && !std::mem::replace(&mut hop.has_led_on, true)
     }
 
     /// The relays that a packet names.
@@ -209,11 +241,12 @@ impl Ways {
         };
         let Some(datagram) = node.messages.seal(to, packet, node.config) else { return };
         let wrapped = &node.wrap(relays, &datagram);
+        let count = if let Cargo::Other(_) = cargo { 1 } else { node.copies_to(relays[0], relays) };
         let cargo = match cargo {
             Cargo::Answer(_) => Cargo::Answer(wrapped),
             Cargo::Hello(_) | Cargo::Other(_) => Cargo::Other(wrapped),
         };
-        self.send_straight(now, relays[0], cargo, node);
+        (0..count).for_each(|_| self.send_straight(now, relays[0], cargo, node));
     }
 
     /// Sends a hello to a member's listed addresses, and by the next few ways through relays.
@@ -277,6 +310,16 @@ impl Ways {
         entries.filter(|entry| node.is_public(entry[0]) || node.link(entry[0]).is_some()).collect()
     }
 
+    /// Whether `from` has just handed over the same datagram, as one of several [`copies`].
+    pub fn is_copy(
+        &mut self,
+        (from, relays): (PeerId, Relays),
+        datagram: &[u8],
+        node: &Surroundings<'_>,
+    ) -> bool {
+        node.is_along_pins(relays) && !self.hops.entry(from).or_default().seen.insert(datagram)
+    }
+
     /// Passes on a datagram between two others, which `from` has handed over.
     pub fn relay(
         &mut self,
@@ -304,10 +347,13 @@ impl Ways {
         } else {
             &mut hop.relayed_as_sentry
         };
-        if !own.take(now) && !self.relayed.take(now) {
+        let wanted = 0..node.copies_to(next, relays);
+        let allowed = wanted.take_while(|_| own.take(now) || self.relayed.take(now)).count();
+        if allowed == 0 {
             return Err(Dropped::Overload);
         }
-        self.send_straight(now, next, Cargo::Other(&node.wrap(relays, datagram)), node);
+        let packet = node.wrap(relays, datagram);
+        (0..allowed).for_each(|_| self.send_straight(now, next, Cargo::Other(&packet), node));
         Ok(())
     }
 

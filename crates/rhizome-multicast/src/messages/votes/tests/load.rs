@@ -153,9 +153,7 @@ fn a_large_vote_gets_its_turn_in_a_backlog_of_smaller_ones() {
     assert_eq!(lost(&mut net, 440..1500), [0; 0]);
 }
 
-/// Open: see `journal/bugs/mb3-backlog-of-messages-takes-the-uplink.md`.
 #[test]
-#[should_panic(expected = "after 6 s")]
 fn the_backlog_of_an_outage_arrives_and_leaves_blocks_their_part_of_the_uplink() {
     for outage_s in [6, 3, 8] {
         let (mut net, mut admitted, mut busiest) = (Net::new(6, &[], 0.0), Vec::new(), 0);

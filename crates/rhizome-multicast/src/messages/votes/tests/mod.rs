@@ -234,9 +234,7 @@ fn members_at_the_ends_of_two_chains_of_hidden_ones_reach_each_other() {
     }
 }
 
-/// Open: see `journal/bugs/mb4-messages-along-pins-are-lost.md`.
 #[test]
-#[should_panic(expected = "among 8")]
 fn votes_of_every_size_pass_six_relays_through_heavy_loss() {
     for (count, hidden) in [(8, &[0, 1, 2, 5, 6, 7][..]), (6, &[0, 1, 4, 5])] {
         let (mut net, last) = (row(count, hidden, 0.3), usize::from(count) - 1);
