@@ -26,6 +26,7 @@ mod judge;
 
 // The table of blocks, and what the neighbours and other members say that they hold.
 mod inventories;
+mod omissions;
 mod polls;
 mod shortage;
 mod skip_survey;

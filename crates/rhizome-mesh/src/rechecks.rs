@@ -5,11 +5,11 @@
 //! confirmed. Its [tally](crate::canvass) does.
 //!
 //! Invariants:
-//! - A node that refuses no block, and is offered all that it needs, asks nothing.
+//! - A node that refuses no block, and is offered all of its window, asks nothing.
 //! - A pin's vote counts only as of that pin's latest tally which names no block of use.
 //! - The pins take turns to name the block that is sought, so a liar costs one search in each turn.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rhizome_link::Time;
@@ -18,6 +18,7 @@ use rhizome_wire::wire::Tally;
 
 use crate::canvass::Canvasses;
 use crate::inventories::Inventories;
+use crate::omissions::Omissions;
 use crate::polls::{Holdings, OWN_TURN, Polls};
 use crate::table::Entry;
 
@@ -42,6 +43,8 @@ pub(crate) struct Rechecks {
     watched: BTreeMap<Height, Option<BlockName>>,
     /// The needed heights that have no offer, and since when.
     unoffered: BTreeMap<Height, Time>,
+    /// The older heights that have none.
+    pub omissions: Omissions,
     leads: BTreeMap<Height, Lead>,
 }
 
@@ -53,12 +56,23 @@ impl Rechecks {
         (own, inventories): (&Holdings<'_>, &Inventories),
         polls: &Polls,
     ) {
-        let needed = polls.is_second_hand().then(|| polls.needed(own)).into_iter().flatten();
-        let unoffered = needed.filter(|&height| {
+        let (needed, unpruned) = if polls.is_second_hand() {
+            (polls.needed(own), polls.unpruned(own.table))
+        } else {
+            Default::default()
+        };
+        let is_unoffered = |&height: &Height| {
             let is_lacking = (own.table.listed(height))
                 .map_or(own.gate.may_admit(height).is_none(), Entry::is_lacking);
             is_lacking && !own.is_settled(height) && !inventories.is_on_offer(height)
+        };
+        let omitted = unpruned.into_iter().filter(|height| {
+            !needed.contains(height)
+                && is_unoffered(height)
+                && !inventories.may_be_on_offer(now, *height)
         });
+        self.omissions.review(now, omitted.collect(), |height| inventories.is_on_offer(height));
+        let unoffered = needed.into_iter().filter(is_unoffered);
         let since = |height| (height, self.unoffered.get(&height).copied().unwrap_or(now));
         self.unoffered = unoffered.map(since).collect();
     }
@@ -77,12 +91,14 @@ impl Rechecks {
             Some((height, Some(known.or_else(|| own.refused_at(height))?)))
         });
         let unoffered = self.unoffered.iter().filter(|&(_, &since)| now - since >= OFFERED_WITHIN);
-        self.watched = unoffered.map(|(&height, _)| (height, None)).chain(refused).collect();
+        let omitted = BTreeSet::from_iter(self.omissions.sought());
+        let unoffered = unoffered.map(|(height, _)| height).chain(&omitted);
+        self.watched = unoffered.map(|&height| (height, None)).chain(refused).collect();
         if self.watched.is_empty() {
             return self.leads.clear();
         }
         let needed = polls.needed(own);
-        self.watched.retain(|height, _| needed.contains(height));
+        self.watched.retain(|height, _| needed.contains(height) || omitted.contains(height));
         let mut earlier = std::mem::take(&mut self.leads);
         for (&height, &refused) in &self.watched {
             canvasses.want(now, height, polls.wanted());

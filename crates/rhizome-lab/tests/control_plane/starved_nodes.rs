@@ -41,9 +41,7 @@ fn is_healthy(net: &Net, node: usize) -> bool {
     net.is_ready(node) && mesh.is_some_and(|mesh| mesh.older_blocks_lacked() == 0)
 }
 
-/// Open: see `journal/bugs/mb8-follower-lacks-older-refused-blocks.md`.
 #[test]
-#[should_panic = "healthy without older blocks"]
 fn a_follower_that_was_away_gets_the_older_blocks_that_its_pin_has_refused() {
     let mut net = with_a_follower_that_returns();
     assert!(net.run_until(30_000, |net| is_healthy(net, 7)));

@@ -91,7 +91,8 @@ impl<B: Backend> Mesh<B> {
             Some(entry) => entry.is_lacking() && entry.is_awaited(),
             None => self.awaits_header(height),
         };
-        held.take(self.table.retain()).skip(READY_WINDOW).filter(is_lacked).count()
+        let offered = held.take(self.table.retain()).skip(READY_WINDOW).filter(is_lacked);
+        BTreeSet::from_iter(offered.chain(self.inquiries.rechecks.omissions.awaited())).len()
     }
 
     /// Asks other members anew which blocks they hold, for [`is_absent`](Self::is_absent) since `now`.

@@ -1,6 +1,8 @@
 //! What the answers to polls show of where the chain has been, to a node whose own position does not.
 
 use rhizome_overlay::{PublicKey, Roster};
+use std::collections::BTreeSet;
+
 use rhizome_wire::names::Height;
 use rhizome_wire::spans;
 
@@ -11,17 +13,35 @@ use crate::table::{Table, Witnessed};
 impl Polls {
     /// What the node may take on the word of those whom it polls. Most of those have reached [`newest`](Self::newest).
     pub fn witnessed(&self, newest: Height, table: &Table) -> Witnessed {
-        let (read, highest) = (&self.witnesses, newest.max(table.position().limit()));
-        let lists =
-            read.answers().map(|(key, answer)| (key, answer.held.iter().cloned().collect()));
+        let heights = self.window(|_| Height::ZERO, newest.max(table.position().limit()), table);
+        Witnessed { heights, newest, floor: self.floor(table) }
+    }
+
+    /// The heights of this node's window that enough pins list, and have not pruned themselves.
+    pub fn unpruned(&self, table: &Table) -> BTreeSet<Height> {
+        self.window(|answer| answer.floor.plus(1), table.position().limit(), table)
+    }
+
+    /// A window of the heights up to `highest` that over a third list as held, each from its `lowest` on.
+    fn window(
+        &self,
+        lowest: fn(&Answer) -> Height,
+        highest: Height,
+        table: &Table,
+    ) -> BTreeSet<Height> {
+        let read = &self.witnesses;
+        let lists = read.answers().map(|(key, answer)| {
+            let spans =
+                answer.held.iter().map(|span| lowest(answer).max(*span.start())..=*span.end());
+            (key, spans.filter(|span| !span.is_empty()).collect())
+        });
         let held = spans::exactly_listed_by(&Vec::from_iter(lists), |holds| {
             read.panel.set.is_over_a_third(holds) || read.panel.can_lead(holds)
         });
         let heights =
             held.into_iter().flat_map(|span| span.start().0..=span.end().0.min(highest.0));
         let window = heights.rev().map(Height).take(table.retain());
-        let heights = window.take_while(|&height| height > table.floor()).collect();
-        Witnessed { heights, newest, floor: self.floor(table) }
+        window.take_while(|&height| height > table.floor()).collect()
     }
 
     /// The height up to which most of them list no block any more, or 0.
