@@ -412,6 +412,10 @@ fn a_follower_denies_no_old_block_of_a_long_window_and_still_denies_skipped_heig
         let now = net.now;
         net.mesh(5).cancel(now, name);
         chain(&mut net, (1..=300).map(|at| at * step), 20, &[]);
+        // The follower would otherwise get the block by hash.
+        for node in &mut net.nodes[5..] {
+            node.filter = Some(Box::new(|frame: &Frame<'_>| !matches!(frame, Frame::Query(_))));
+        }
         net.start(6);
         net.run(20_000);
         assert!(net.is_ready(6));

@@ -47,3 +47,16 @@ fn a_follower_that_was_away_gets_the_older_blocks_that_its_pin_has_refused() {
     assert!(net.run_until(30_000, |net| is_healthy(net, 7)));
     assert_eq!(net.undelivered(7, 1..=110), 0, "healthy without older blocks");
 }
+
+/// Open: see `journal/bugs/mb8-follower-lacks-older-refused-blocks.md`.
+#[test]
+#[should_panic = "the follower falls behind"]
+fn a_follower_keeps_up_with_a_fast_chain_of_which_its_pin_refuses_every_block() {
+    let mut net = Net::new(8, staked(7, 2..6));
+    (net.nodes[6].config.pins, net.nodes[7].config.pins) = (vec![pin(7)], vec![pin(6)]);
+    net.start_all();
+    judge(&mut net, 6, Admission::Ignore);
+    confirm_all(&mut net, 1..=300);
+    net.run(60_000);
+    assert_eq!(net.undelivered(7, 1..=300), 0, "the follower falls behind");
+}
