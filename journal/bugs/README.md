@@ -16,7 +16,7 @@ These are the open and partly fixed bugs, worst first.
 | Heights at which a removed producer [has had blocks delivered early](b67-early-blocks-use-up-heights.md) stay used up. | Skip them, and keep the horizon short. |
 | On a fast chain, a node with little more CPU than the live blocks need reports gaps [after a pause](cp3-links-time-out-in-own-socket.md), or [as a follower with an empty disk](cp4-starved-follower-gives-up-blocks.md). | Give it more CPU, and raise `retain_blocks`. |
 | An empty node [gets gaps for large blocks that a burst of small ones pushes out](b127-burst-prunes-what-an-empty-node-lacks.md) before it has fetched them. | Raise `retain_blocks` at its neighbours. |
-| A follower that was away [gets gaps for older blocks that its pins have refused](mb8-follower-lacks-older-refused-blocks.md). | Pin a member that has no judge. |
+| A follower [gets gaps if its pins refuse over a block a second](mb8-follower-lacks-older-refused-blocks.md), and may for refused blocks below the newest 64 if the chain skips heights. | Pin a member that has no judge. |
 | On a fast chain, a returning node [whose host stalls again and again](me3-hiccups-slow-down-catch-up.md) can report gaps. | Give it cores of its own, and raise `retain_blocks`. |
 | [A confirmed block may be forgotten](b11-upgrade-without-directories.md) if most nodes upgrade or roll back with empty directories. | Keep the directories, and put the `genesis` line in the roster. |
 
@@ -68,8 +68,7 @@ These are the open and partly fixed bugs, worst first.
 | Relays that are given no position [get blocks late while too few producers are up](e01-relays-stall-without-keepers.md), and stop if most witnesses have none. One of two is too few. | Give them the position or a clock, or widen the horizon. |
 | A node that is short of CPU may get [a block by hash](cp6-by-hash-waits-behind-catch-up.md) late while it catches up. | Give it cores of its own. |
 | Streams [break `lean` where about half of the nodes have judges](j4-streams-among-judges-break-lean.md). | Put such blocks whole. |
-| [After an outage, messages can fill a narrow uplink](mb3-backlog-of-messages-takes-the-uplink.md): large ones are lost, and blocks wait. | Send well under the shares. |
-| At over 20 % loss, [messages along chains of pins are lost](mb4-messages-along-pins-are-lost.md). | Pin public members. |
+| [A sudden load of messages that fills both shares](mb3-backlog-of-messages-takes-the-uplink.md) holds the sender's blocks up for some seconds. | Send well under the shares. |
 | Messages that got 202 can be lost [just after their addressee's restart](b104-vote-is-lost-just-after-a-restart.md), or [between members that are over six relays apart](rc7-messages-between-hidden-members.md). | Repeat votes, and keep each hidden member within three pins of a public one. |
 
 ### Attacks

@@ -188,3 +188,17 @@ fn the_backlog_of_an_outage_arrives_and_leaves_blocks_their_part_of_the_uplink()
         assert!(refused_in.iter().all(|second| recovery.contains(second)), "{refused_in:?}");
     }
 }
+
+/// Open: see `journal/bugs/mb3-backlog-of-messages-takes-the-uplink.md`.
+#[test]
+#[should_panic(expected = "blocks have no room")]
+fn a_load_that_begins_at_once_leaves_blocks_their_part_of_the_uplink() {
+    let mut net = Net::new(6, &[], 0.0);
+    net.limit_uplink(0, 8);
+    for len in [800, 8000] {
+        while net.send(0, None, &numbered(0, len)).is_ok() {}
+    }
+    net.run(1000);
+    let bits = 8 * net.nodes[0].votes.counters.bytes;
+    assert!(bits <= 7_200_000, "blocks have no room beside {bits} bits in a second");
+}
