@@ -28,7 +28,6 @@ These are the open and partly fixed bugs, worst first.
 | If two witnesses restart while a third is away, and one has a third of the stake, [a block that the judges refuse can get the true leader's a 409](ka2-inherited-stray-shuts-out-a-block.md). | Go on to a later height. |
 | Just after a roster of three with two witnesses has grown, [one restored backup can give a false 404](ka3-one-of-two-witnesses-denies-a-block.md). | Give that witness an empty disk instead. |
 | Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
-| A restarted producer without a quorum [says `unconfirmed` of bytes that it has not signed](appeal-calls-unsigned-bytes-signed.md), if the height has another producer's block. | Put the bytes again until you get a 200 or a 409. |
 | [A node that is cut off says "ready" for up to 5 s](b19-ready-outlasts-a-cut.md), without the blocks that are confirmed meanwhile. | Ask for the block, since each 404 is checked afresh. |
 | [A client that is given only an address believes whoever listens there](tk3b-client-without-a-token-believes-a-stranger.md), even its 201. | Give clients `--config` or the token's file. |
 | [A producer that is restored from an image of a running node](image-of-a-running-producer-signs-again.md) can sign an unconfirmed height again. | Give it `PUT /v1/highest-signed` after every restore, or use a remote signer. |
@@ -102,13 +101,14 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. Findings that are one bug share a file.
 
-## Open (30)
+## Open (28)
 
 | Bug | Found by |
 |---|---|
 | [A flattener, or three liars, add over a quarter to the p99](attackers-cost-over-a-quarter.md) | a developer, who played [the attackers on fresh seeds](../hostile-peers.md#the-attackers-that-spend-on-fresh-seeds) |
 | [B104. A message that is sent just after its addressee's restart can be lost](b104-vote-is-lost-just-after-a-restart.md) | the project, in 9 of 94,530 messages of an audit |
 | [B12. A roster that was put is dropped after a lost disk or an edit of the roster file](b12-given-roster-is-dropped.md) | the project |
+| [B127. A burst of small blocks prunes the large ones that an empty node is still fetching](b127-burst-prunes-what-an-empty-node-lacks.md) | the project's audit of streams, whose story then waited out the minute, and [a second reading](../second-reading-0.5.md) that took the wait out again |
 | [B17. Heights that a producer skips across its restart are a gap](b17-skip-across-a-restart-is-a-gap.md) | [an audit](storm-gives-needless-gaps.md) |
 | [B19. A node that is cut off says "ready" for up to 5 s](b19-ready-outlasts-a-cut.md) | the project's own audits |
 | [B3. Blocks at rounds that never began count towards the window](b3-unused-rounds-count.md) | the project, as [the cost of an earlier fix](c04-skipped-heights-erase-the-window.md) |
@@ -127,9 +127,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A block is late if many of its producer's first hops fail](late-behind-failed-first-hops.md) | outside review |
 | [Blocks are late on machines that are short of CPU](late-on-busy-machines.md) | outside review |
 | [Blocks pile up behind a hidden producer's only sentry](lone-sentry-falls-behind.md) | a test whose random draws had shifted |
-| [MB3. After an outage, small messages take the whole uplink, and large ones are lost](mb3-backlog-of-messages-takes-the-uplink.md) | a tester of the clients |
-| [MB4. At 25 to 30 % loss, messages along chains of pins are lost](mb4-messages-along-pins-are-lost.md) | a tester of the clients |
-| [MB8. A follower gets gaps for older blocks that its pin has refused](mb8-follower-lacks-older-refused-blocks.md) | a tester of the clients |
 | [ME1, ME2. Spare fragments exceed `downlink_mbit`, and flood a narrow line](me1-spare-fragments-escape-the-limits.md) | a tester of [J7](j7-narrow-path-among-jumbo-frames.md)'s fix |
 | [ME3. A node with hiccups catches up more slowly, and can get gaps](me3-hiccups-slow-down-catch-up.md) | a tester of [CP2](cp2-catch-up-starves-live-blocks.md)'s fix |
 | [N9. A node that is never idle believes in random loss for ever](n09-random-loss-is-believed-for-ever.md) | outside review |
@@ -137,7 +134,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (44)
+## Partly fixed (45)
 
 | Bug | Found by |
 |---|---|
@@ -169,6 +166,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [KA3. One new disk of two witnesses denies a confirmed block](ka3-one-of-two-witnesses-denies-a-block.md) | a tester of the core |
 | [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [M11. A bad piece can go unseen, so its sender is not cut off](m11-bad-pieces-go-unseen.md) | outside review |
+| [MB8. A follower gets gaps for older blocks that its pin has refused](mb8-follower-lacks-older-refused-blocks.md) | a tester of the clients |
 | [MC6. After an upgrade, a disowning start marks confirmed blocks as abandoned](mc6-confirmed-blocks-are-marked-abandoned.md) | a tester of the operator's tools |
 | [N2 and K6. Bursts that lose most packets, but not all, cut the rate and make blocks late](n02-partial-bursts-cut-the-rate.md) | outside review |
 | [N4. A majority of slow relays makes the nodes on good lines late](n04-slow-relays-make-others-late.md) | outside review |
@@ -186,7 +184,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (480)
+## Fixed (483)
 
 | Bug | Found by |
 |---|---|
@@ -204,6 +202,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [Anyone can use up the probes' allowance](admitted-probe-allowance.md) | outside review. The way round the first fix was found by a tester of the link and the store |
 | [An entry need not own its link key](admitted-unowned-link-key.md) | outside review |
 | [Anyone can use up the API's 512 connections](api-connections-can-be-used-up.md) | a developer |
+| [A restarted producer says `unconfirmed` of bytes that it has not signed](appeal-calls-unsigned-bytes-signed.md) | the audit's `hosted`, in [a second reading](../second-reading-0.5.md) |
 | [B10. A block file that goes bad under a running node is never mended](b10-rotten-file-is-never-mended.md) | the project itself, and shown by the outside tester of leads |
 | [B15. A producer that has lost its disk signs against its own broken stream](b15-wiped-producer-contradicts-its-stream.md) | the project |
 | [B16. A producer that has lost its file `segments` signs against its own stream](b16-lost-segments-free-a-signed-height.md) | the project, from reading |
@@ -420,6 +419,8 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [MA5. On a fast chain, an absence passes for a leap](ma5-absence-passes-for-a-leap.md) | a tester of the core |
 | [MA6. Followers that were down together never settle their absence](ma6-followers-wait-on-each-other.md) | a tester of the core |
 | [MB2. A `Transport` does not record a rival that it signs beside a known block](mb2-transport-forgets-its-rival.md) | a tester of the clients |
+| [MB3. After an outage, small messages take the whole uplink, and large ones are lost](mb3-backlog-of-messages-takes-the-uplink.md) | a tester of the clients |
+| [MB4. At 25 to 30 % loss, messages along chains of pins are lost](mb4-messages-along-pins-are-lost.md) | a tester of the clients |
 | [MB6. Once its judge has refused 17 old headers, a node asks for no older block](mb6-refused-headers-hide-older-blocks.md) | a tester of the clients |
 | [MC1. A mistyped word that is corrected leaves gaps, and lets a leap pass](mc1-mistyped-word-is-not-undone.md) | the testers of the core (MA2) and of the operator's tools |
 | [MC2. `rhizome publish` without `--height` gets 409 after a word above the last block](mc2-publish-stops-after-a-word.md) | the testers of the clients (MB1) and of the operator's tools |

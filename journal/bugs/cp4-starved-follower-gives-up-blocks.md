@@ -12,4 +12,6 @@ Beside 20 loops it had 79 gaps, 40 of them newer than its start, at 14 blocks a 
 **What failed.** We let a block that is about to be pruned stop giving way. That saved no block in the simulator, and made the median live block take 841 ms for 330. Real runs had 29 gaps for 21, and 47 for 112 beside 20 loops.
 Still untried: leaving out the oldest blocks, which such a node cannot finish before they are pruned.
 
+A tester then ran both builds alternately, four times each. After a wipe the gaps fell from 66 to 85, to 35 to 40. With the disk kept, one run had 12 gaps where the earlier build had none, which is a lead.
+
 **Test.** `a_starved_node_that_lost_its_disk_gets_every_new_block_of_a_fast_chain` in `crates/rhizome-lab/tests/simulator/crowding.rs`, which lost six blocks. No test shows the gaps that remain.

@@ -100,9 +100,7 @@ fn a_producer_that_is_killed_at_any_moment_of_its_starts_needs_no_word() {
     assert!(!network.nodes[0].log().contains("outdated"));
 }
 
-/// Open: see `journal/bugs/appeal-calls-unsigned-bytes-signed.md`.
 #[test]
-#[should_panic(expected = "it calls bytes signed that it has not signed")]
 fn a_producer_that_restarts_without_a_quorum_does_not_call_a_losers_bytes_signed() {
     let (mut network, members) = laid_out(5, |layout| layout.nodes[1].producer = true);
     let all = roster(Schedule::Any, &members, &[0, 1, 2, 3, 4]);
