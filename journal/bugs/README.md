@@ -90,7 +90,7 @@ None of these loses a block.
 |---|---|
 | `on-time`, `recovers` | [By up to half a second when delays rise by 100 ms under load](rising-delay-cuts-the-downlink.md), [in bursts that lose most packets](n02-partial-bursts-cut-the-rate.md), [by seconds, on a few seeds, if most relays are slow](n04-slow-relays-make-others-late.md), [just after lines change](n05-block-after-a-change-of-lines-is-late.md), [for the backlog after a pause](k07-backlog-after-a-pause-is-late.md), [beside BBR on a shared path or a lossy line of up to 500 Mbit/s](bbr-flow-starves-a-producer.md), [when many first hops fail](late-behind-failed-first-hops.md), and [on machines that are short of CPU](late-on-busy-machines.md). |
 | `lean` | [When delays wander](k05-wandering-delays-break-lean.md), slightly [in partial bursts](n06-partial-bursts-break-lean.md) and beside BBR, sometimes [among a majority of slow relays](n04-slow-relays-make-others-late.md), and [when blocks are rare](n10-rare-blocks-break-lean.md). |
-| `stable` | [Overloaded lines](p09-overloaded-lines-carry-too-little.md) may carry under half of what they could if the loss comes in bursts. |
+| `stable` | [Overloaded lines](p09-overloaded-lines-carry-too-little.md) may carry under half of what they could if the loss comes in bursts. [A slow node](n01-slow-node-delivers-nothing.md) may use under 80 % of its line. |
 | `polite` | [Policers and narrow shared lines](n08-policers-are-flooded.md) drop 15 % or more, [above all under a load with no pauses](n09-random-loss-is-believed-for-ever.md). Set `uplink_mbit` and `downlink_mbit`. Beside BBR a node's own queue drops two thirds. |
 | Others | After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. A reload [needs no `--disown` for a block that is still being signed](op5-reload-misses-the-block-being-signed.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
 
@@ -134,7 +134,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (45)
+## Partly fixed (50)
 
 | Bug | Found by |
 |---|---|
@@ -166,25 +166,30 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [KA3. One new disk of two witnesses denies a confirmed block](ka3-one-of-two-witnesses-denies-a-block.md) | a tester of the core |
 | [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [M11. A bad piece can go unseen, so its sender is not cut off](m11-bad-pieces-go-unseen.md) | outside review |
+| [MB3. After an outage, small messages take the whole uplink, and large ones are lost](mb3-backlog-of-messages-takes-the-uplink.md) | a tester of the clients |
 | [MB8. A follower gets gaps for older blocks that its pin has refused](mb8-follower-lacks-older-refused-blocks.md) | a tester of the clients |
 | [MC6. After an upgrade, a disowning start marks confirmed blocks as abandoned](mc6-confirmed-blocks-are-marked-abandoned.md) | a tester of the operator's tools |
+| [N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come](n01-slow-node-delivers-nothing.md) | outside review |
 | [N2 and K6. Bursts that lose most packets, but not all, cut the rate and make blocks late](n02-partial-bursts-cut-the-rate.md) | outside review |
 | [N4. A majority of slow relays makes the nodes on good lines late](n04-slow-relays-make-others-late.md) | outside review |
 | [N5 and P10. The first blocks after lines change are late](n05-block-after-a-change-of-lines-is-late.md) | outside review |
 | [N6. `lean` breaks when the loss comes in partial bursts](n06-partial-bursts-break-lean.md) | outside review |
 | [N8, K10 and P11. Policers and narrow shared lines drop far more than a tenth](n08-policers-are-flooded.md) | outside review |
 | [O8. A follower gets 404 by hash for blocks that a reachable member holds](o08-follower-denies-a-block.md) | a tester of the operator's tools |
+| [OP5. A reload during a signature stops the chain one window later](op5-reload-misses-the-block-being-signed.md) | an outside tester of the operator's tools |
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
+| [RC7. Messages between hidden members get 202 and never arrive](rc7-messages-between-hidden-members.md) | the outside tester of the record of requests |
 | [A hidden member notices late that its sentry has restarted](restarted-sentry-is-noticed-late.md) | a test of votes while nodes restart |
 | [A delay that rises under load is taken for a queue, and blocks take up to 22 s](rising-delay-cuts-the-downlink.md) | a tester of the promises, and traced by a tester of the fix of [K5](k05-wandering-delays-break-lean.md) |
 | [SR5. A sparse chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md) | a tester of the fixes to the store and rosters |
 | [T22. A producer behind a closed NAT confirms nothing if a third of its witnesses are behind one too](t22-closed-nats-stop-confirmations.md) | a tester of the promises |
+| [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 | [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
 | [A producer that has no record of a 201 answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (483)
+## Fixed (478)
 
 | Bug | Found by |
 |---|---|
@@ -419,7 +424,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [MA5. On a fast chain, an absence passes for a leap](ma5-absence-passes-for-a-leap.md) | a tester of the core |
 | [MA6. Followers that were down together never settle their absence](ma6-followers-wait-on-each-other.md) | a tester of the core |
 | [MB2. A `Transport` does not record a rival that it signs beside a known block](mb2-transport-forgets-its-rival.md) | a tester of the clients |
-| [MB3. After an outage, small messages take the whole uplink, and large ones are lost](mb3-backlog-of-messages-takes-the-uplink.md) | a tester of the clients |
 | [MB4. At 25 to 30 % loss, messages along chains of pins are lost](mb4-messages-along-pins-are-lost.md) | a tester of the clients |
 | [MB6. Once its judge has refused 17 old headers, a node asks for no older block](mb6-refused-headers-hide-older-blocks.md) | a tester of the clients |
 | [MC1. A mistyped word that is corrected leaves gaps, and lets a leap pass](mc1-mistyped-word-is-not-undone.md) | the testers of the core (MA2) and of the operator's tools |
@@ -428,7 +432,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [MC5. With one public member, replacing disks in turn loses blocks if other pins have shorter windows](mc5-short-windows-outvote-a-long-one.md) | a tester of the operator's tools |
 | [MD5. With unequal windows, restores in turn deny blocks, confirm a height again and lose blocks](md5-mixed-windows-restores-deny-and-lose-blocks.md) | a tester of [MA3](ma3-restored-witnesses-confirm-a-pruned-height.md)'s fix |
 | [A migration drops the blocks of 0.1.0](migration-drops-blocks.md) | reading |
-| [N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come](n01-slow-node-delivers-nothing.md) | outside review |
 | [N3. One TCP flow beside the producer wears its rate down](n03-tcp-flow-wears-the-rate-down.md) | outside review |
 | [N7. With one neighbour the producer sends all its reserve parity](n07-sole-neighbour-gets-all-parity.md) | outside review |
 | [N12. After a deep dip a producer rations its honest neighbours](n12-dip-rations-honest-neighbours.md) | outside review |
@@ -454,7 +457,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [OP2. A founder that is restored from an early backup confirms alone](op2-restored-founder-confirms-alone.md) | a tester of the operator's tools |
 | [OP3. A producer's own disowned block is `unconfirmed` without end](op3-disowned-own-block-has-no-final-answer.md) | an outside tester of the operator's tools |
 | [OP4. A block that was signed again after a lost disk is never repaired](op4-block-signed-again-is-never-repaired.md) | the outside tester of the operator's tools |
-| [OP5. A reload during a signature stops the chain one window later](op5-reload-misses-the-block-being-signed.md) | an outside tester of the operator's tools |
 | [OP6. A new signer's key does not cure a wrong leap](op6-new-signer-key-does-not-cure-a-leap.md) | an outside tester of the operator's tools |
 | [OP7. The first term's producer revives epoch 0 after a replaced disk](op7-first-producer-revives-its-epoch.md) | a tester of the operator's tools |
 | [OP8. A hidden member's status is healthy during a stalled change](op8-hidden-member-is-healthy-too-soon.md) | an outside tester of the operator's tools |
@@ -498,7 +500,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [RC4. One empty disk of four gives a silent gap](rc4-one-empty-disk-gives-a-silent-gap.md) | the outside tester who judged a record of requests against the promises |
 | [RC5. With one public member, a plain restart leaves every node unready](rc5-hub-is-never-ready-after-a-restart.md) | the outside tester of the record of requests |
 | [RC6. A read by hash gets the 404 of an earlier search](rc6-later-call-gets-an-earlier-404.md) | the outside tester who judged a record of requests against the promises |
-| [RC7. Messages between hidden members get 202 and never arrive](rc7-messages-between-hidden-members.md) | the outside tester of the record of requests |
 | [RC8. Disks that are replaced one by one lose confirmed blocks](rc8-replaced-disks-lose-blocks.md) | the outside tester who recorded requests under faults |
 | [A node is ready before it has stored a rival](ready-before-the-rival-is-stored.md) | review. Simulated, and with real nodes on a failing disk |
 | [A node that refuses the loser at a height is ready without the winner](ready-without-the-winner.md) | reading the fix for [the new witnesses](heirs-hold-only-a-rival.md) |
@@ -590,7 +591,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [TK1. A repeated `publish` takes a second height after the producer has lost its disk](tk1-repeated-publish-after-a-lost-disk.md) | a tester of the fixes to the clients |
 | [TK2. `client.py --config` does not find the node's own token](tk2-python-settings-miss-the-token.md) | a tester of the fixes to the clients |
 | [TK3. A listener whose proof has failed is still believed](tk3-failed-proof-is-believed.md) | a tester of the fixes to the clients |
-| [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 | [TK4. A node that shares the token vouches for a relay](tk4-sibling-vouches-for-a-relay.md) | a tester of the fixes to the clients |
 | [TK5. A full API stops `rhizome publish`](tk5-full-api-stops-publish.md) | a tester of the fixes to the clients |
 | [TK6. On stock Python, `client.py follow` misses blocks of a fast chain](tk6-python-follower-is-too-slow.md) | a tester of the fixes to the clients |

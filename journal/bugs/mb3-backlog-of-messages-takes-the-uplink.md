@@ -1,6 +1,6 @@
 # MB3. After an outage, small messages take the whole uplink, and large ones are lost
 
-**Status:** fixed for outages, and open at the start of a load. **Found by:** a tester of the clients, on real processes.
+**Status:** partly fixed. It is fixed for outages, and open at the start of a load. **Found by:** a tester of the clients, on real processes.
 
 **How it showed.** A member with an uplink of 8 Mbit/s sent five others 100 small and three large messages a second, and its line was out for 6 s. Of 330 large receptions 65 to 68 never came, and a block of 50 KB got its 201 ten seconds after the heal.
 

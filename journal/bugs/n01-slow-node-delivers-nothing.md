@@ -1,6 +1,6 @@
 # N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come
 
-**Status:** fixed. **Found by:** outside review.
+**Status:** partly fixed. **Found by:** outside review.
 
 **How it showed.** With 30 Mbit/s at the target load, at most two of 20 blocks arrived while they were published. The line could carry 14.
 

@@ -1,6 +1,6 @@
 # OP5. A reload during a signature stops the chain one window later
 
-**Status:** fixed. **Found by:** an outside tester of the operator's tools.
+**Status:** partly fixed. **Found by:** an outside tester of the operator's tools.
 
 **How it showed.** A reload changed the signer's key from the height that a slow signer had in hand. One window later the producer was `busy` for up to a minute, with all nodes up. Real processes.
 

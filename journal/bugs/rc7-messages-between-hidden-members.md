@@ -1,6 +1,6 @@
 # RC7. Messages between hidden members get 202 and never arrive
 
-**Status:** fixed for members that are up to six relays apart, and open beyond that. **Found by:** the outside tester of the record of requests, on real processes.
+**Status:** partly fixed. It is fixed for members that are up to six relays apart, and open beyond that. **Found by:** the outside tester of the record of requests, on real processes.
 
 **How it showed.** Three members were hidden, and one pinned the other two. None of 40 messages between those two arrived.
 

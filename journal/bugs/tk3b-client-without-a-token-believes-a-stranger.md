@@ -1,6 +1,6 @@
 # TK3b. A client that finds no token believes a stranger on its node's port
 
-**Status:** fixed for a client that has the node's settings. No fix is possible for one that has only an address. **Found by:** a tester of the fixes to the clients.
+**Status:** partly fixed. It is fixed for a client that has the node's settings. No fix is possible for one that has only an address. **Found by:** a tester of the fixes to the clients.
 
 **How it showed.** The node is down, and its `api-token` is lost or unreadable, or the client has only an address. A local program takes the port, names the node's public key and answers 201. `publish` exits with 0. This is the rest of [TK3](tk3-failed-proof-is-believed.md).
 
