@@ -7,7 +7,7 @@
 **Cause.** A returning witness stored its window and closed nothing. It counted on its own watermark to pass what the others had pruned, but a position can hold that back.
 
 **Fix.** Before it serves, it closes the heights at which its disk had no block and too many of its sources have pruned, closed or used them without a block to copy. Above its newest block that takes a third of the stake, so a liar cannot use up coming heights.
-The first version also closed a sole producer's accepted blocks, if one witness had a short window and another was down (MD2). A pruned height now stays open where the witness lists its sole producer's header.
+The first version also closed a sole producer's accepted blocks, if one witness had a short window and another was down (MD2). A pruned height now stays open where the witness lists its sole producer's header, or has inherited the block, as it does while its judge is away (MF1).
 
 **Test.** `witnesses_that_are_restored_with_their_hosts_*` and `witnesses_that_are_restored_in_turn_*` in `crates/rhizome-lab/tests/control_plane/returns.rs`.
 

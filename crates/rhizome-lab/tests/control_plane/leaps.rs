@@ -177,17 +177,30 @@ fn a_long_absence_is_no_leap() {
 
 #[test]
 fn nor_is_one_after_which_the_oldest_block_on_offer_is_still_live() {
+    miss_a_part_of_a_fast_chain(|net| net.stop(5), |net| net.start(5));
+}
+
+#[test]
+fn nor_is_such_a_pause() {
+    let pause = |net: &mut Net| {
+        net.run(5000);
+        net.nodes[5].is_paused = true;
+    };
+    miss_a_part_of_a_fast_chain(pause, |net| net.nodes[5].is_paused = false);
+}
+
+fn miss_a_part_of_a_fast_chain(leave: impl Fn(&mut Net), come_back: impl Fn(&mut Net)) {
     let mut net = at_height_10();
     net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 32);
     [0, 2, 3, 4, 5].into_iter().for_each(|node| net.start(node));
-    net.stop(5);
+    leave(&mut net);
     net.run(15_000);
     for height in 11..=400 {
         while put(&mut net, 0, height).is_err_and(|error| error == "Busy") {
             net.run(5);
         }
         if height == 150 {
-            net.start(5);
+            come_back(&mut net);
         }
     }
     net.run(10_000);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rhizome_mesh::{Admission, Header, Positions, Schedule};
 
-use crate::custody::{confirm_all, name};
+use crate::custody::{confirm_all, judge, name};
 use crate::epochs::{cut_off, put, running, staked};
 use crate::net::{Net, bytes, members, roster};
 
@@ -419,6 +419,15 @@ fn witnesses_that_are_restored_in_turn_free_no_disowned_height() {
 
 #[test]
 fn a_short_window_does_not_have_returning_witnesses_close_a_sole_producers_blocks() {
+    return_beside_a_short_window(Admission::Relay);
+}
+
+#[test]
+fn nor_does_it_if_their_judges_come_up_late() {
+    return_beside_a_short_window(Admission::Later);
+}
+
+fn return_beside_a_short_window(first_verdict: Admission) {
     let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
     net.nodes[3].config.retain_blocks = 32;
     net.start_all();
@@ -432,7 +441,10 @@ fn a_short_window_does_not_have_returning_witnesses_close_a_sole_producers_block
     net.run(15_000);
     for node in 1..3 {
         net.start(node);
-        net.run(8000);
+        for verdict in [first_verdict, Admission::Relay] {
+            judge(&mut net, node, verdict);
+            net.run(4000);
+        }
     }
     assert!([6, 30, 85].into_iter().all(|height| net.confirm(0, height).is_safe()));
 }

@@ -301,9 +301,11 @@ impl Copy {
 /// and too many sources have pruned, closed or used them without a block to copy, as when that is disowned. Or
 /// its window has no place for their block. Its own watermark need never pass them, since a position may hold that back.
 ///
-/// A pruned height of its window stays open if the node lists the header of its sole producer there, which has signed no other.
+/// A pruned height of its window stays open if the node has the header of its sole producer there, which has signed no other.
 fn unknowable(sources: &Sources<'_>, estate: &Estate, table: &Table) -> Spans {
-    let signed = table.newest_first().filter(|entry| entry.is_owned()).map(|entry| entry.height());
+    let inherited = table.inherited.newest_first().map(|block| block.header.height());
+    let listed = table.newest_first().filter(|entry| entry.is_owned()).map(|entry| entry.height());
+    let signed = BTreeSet::from_iter(listed.chain(inherited.clone())).into_iter().rev();
     let signed = signed
         .take(table.retain())
         .filter(|height| table.roster().sole_producer(height.0).is_some());
@@ -325,7 +327,6 @@ fn unknowable(sources: &Sources<'_>, estate: &Estate, table: &Table) -> Spans {
     let blind = spans::listed_by(&blind, |is_blind| !sources.is_enough(&|key| !is_blind(key)));
     let blind = Spans::covering(blind.highest_first().chain(estate.left_out(table)).collect());
     let delivered = table.newest_first().filter(|entry| entry.is_delivered);
-    let inherited = table.inherited.newest_first().map(|block| block.header.height());
     // A liar must not have coming heights closed.
     let newest = delivered.clone().map(|entry| entry.height()).chain(inherited).max();
     let coming = Spans::from_iter([newest.unwrap_or(Height::ZERO).plus(1)..=Height::MAX]);

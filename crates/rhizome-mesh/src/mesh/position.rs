@@ -76,7 +76,7 @@ impl<B: Backend> Mesh<B> {
         if let Some(lowest) = self.polls.lowest_used_below(table.first_height()) {
             table.lowest_witnessed = lowest;
         }
-        table.set_in_touch(self.inventories.synced_at());
+        table.set_in_touch(now, self.inventories.in_touch_since(now));
         while table
             .doubted_leap()
             .is_some_and(|height| self.polls.have_passed_without_leap(height, table.roster()))

@@ -10,6 +10,7 @@
 
 use rhizome_link::Time;
 use rhizome_multicast::config::SPREADING_BLOCKS;
+use rhizome_multicast::time::STALE_AFTER;
 use rhizome_wire::names::Height;
 use rhizome_wire::spans::Span;
 
@@ -38,7 +39,9 @@ pub(super) struct Leaps {
     /// Below this height, what looks like a leap is only blocks that this node has missed.
     missed_below: Height,
     /// When this node had learnt its neighbours' heights after its start or last absence, if it has.
-    pub in_touch_since: Option<Time>,
+    in_touch_since: Option<Time>,
+    /// When that was last known. It says nothing after a freeze.
+    in_touch_at: Time,
 }
 
 impl Table {
@@ -69,8 +72,12 @@ impl Table {
     }
 
     /// Says since when this node has been in touch with its neighbours, if it is.
-    pub fn set_in_touch(&mut self, since: Option<Time>) {
-        self.leaps.in_touch_since = since;
+    pub fn set_in_touch(&mut self, now: Time, since: Option<Time>) {
+        (self.leaps.in_touch_since, self.leaps.in_touch_at) = (since, now);
+    }
+
+    pub(super) fn in_touch_since(&self, now: Time) -> Option<Time> {
+        self.leaps.in_touch_since.filter(|_| now - self.leaps.in_touch_at < STALE_AFTER)
     }
 
     /// The witnesses have shown that the [doubted](Self::doubted_leap) leap is none, or is final.
