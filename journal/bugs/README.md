@@ -18,6 +18,7 @@ These are the open and partly fixed bugs, worst first.
 | An empty node [gets gaps for large blocks that a burst of small ones pushes out](b127-burst-prunes-what-an-empty-node-lacks.md) before it has fetched them. | Raise `retain_blocks` at its neighbours. |
 | A follower [gets gaps if its pins refuse over a block a second](mb8-follower-lacks-older-refused-blocks.md), and may for refused blocks below the newest 64 if the chain skips heights. | Pin a member that has no judge. |
 | On a fast chain, a returning node [whose host stalls again and again](me3-hiccups-slow-down-catch-up.md) can report gaps. | Give it cores of its own, and raise `retain_blocks`. |
+| While a leap is on probation, [restoring witnesses with short windows in turn](md5-mixed-windows-restores-deny-and-lose-blocks.md) can lose the older blocks after the leap. | Before the next restore, compare the `heights` of `/v1/status` with another witness's. |
 | [A confirmed block may be forgotten](b11-upgrade-without-directories.md) if most nodes upgrade or roll back with empty directories. | Keep the directories, and put the `genesis` line in the roster. |
 
 ### Wrong answers
@@ -134,7 +135,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (50)
+## Partly fixed (51)
 
 | Bug | Found by |
 |---|---|
@@ -169,6 +170,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [MB3. After an outage, small messages take the whole uplink, and large ones are lost](mb3-backlog-of-messages-takes-the-uplink.md) | a tester of the clients |
 | [MB8. A follower gets gaps for older blocks that its pin has refused](mb8-follower-lacks-older-refused-blocks.md) | a tester of the clients |
 | [MC6. After an upgrade, a disowning start marks confirmed blocks as abandoned](mc6-confirmed-blocks-are-marked-abandoned.md) | a tester of the operator's tools |
+| [MD5. With unequal windows, restores in turn deny blocks, confirm a height again and lose blocks](md5-mixed-windows-restores-deny-and-lose-blocks.md) | a tester of [MA3](ma3-restored-witnesses-confirm-a-pruned-height.md)'s fix |
 | [N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come](n01-slow-node-delivers-nothing.md) | outside review |
 | [N2 and K6. Bursts that lose most packets, but not all, cut the rate and make blocks late](n02-partial-bursts-cut-the-rate.md) | outside review |
 | [N4. A majority of slow relays makes the nodes on good lines late](n04-slow-relays-make-others-late.md) | outside review |
@@ -189,7 +191,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (478)
+## Fixed (477)
 
 | Bug | Found by |
 |---|---|
@@ -430,7 +432,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [MC2. `rhizome publish` without `--height` gets 409 after a word above the last block](mc2-publish-stops-after-a-word.md) | the testers of the clients (MB1) and of the operator's tools |
 | [MC3. `config check` passes an unreadable `claims` or `evidence`](mc3-config-check-misses-claims.md) | a tester of the operator's tools |
 | [MC5. With one public member, replacing disks in turn loses blocks if other pins have shorter windows](mc5-short-windows-outvote-a-long-one.md) | a tester of the operator's tools |
-| [MD5. With unequal windows, restores in turn deny blocks, confirm a height again and lose blocks](md5-mixed-windows-restores-deny-and-lose-blocks.md) | a tester of [MA3](ma3-restored-witnesses-confirm-a-pruned-height.md)'s fix |
 | [A migration drops the blocks of 0.1.0](migration-drops-blocks.md) | reading |
 | [N3. One TCP flow beside the producer wears its rate down](n03-tcp-flow-wears-the-rate-down.md) | outside review |
 | [N7. With one neighbour the producer sends all its reserve parity](n07-sole-neighbour-gets-all-parity.md) | outside review |
