@@ -1,0 +1,26 @@
+# What the fixes of 0.5.0 cost
+
+**Among 40 real nodes with no fault, three runs of each build show no difference in time or traffic.** A node takes about 1 MiB more memory. The price is in availability, and in steps for the operator.
+
+## Forty real nodes
+
+By [the manual's method](../docs/testing.md#against-earlier-versions), on a fresh virtual machine of 32 AMD EPYC cores. 0.4.0 is `77238ca7`, and 0.5.0 is `becc1b65`, which lacks the release's last fixes.
+The builds took turns, the older first. Each cell has its three runs in order, and none was dropped.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| p50, ms | 609; 617; 612 | 633; 616; 604 |
+| p99 | 701; 691; 696 | 732; 686; 712 |
+| max | 716; 700; 733 | 738; 691; 720 |
+| CPU a block, ms | 279; 281; 260 | 303; 257; 264 |
+| Memory, MiB | 79.8; 79.4; 79.6 | 81.5; 80.2; 81.0 |
+| Received | 1.28; 1.30; 1.28 | 1.28; 1.30; 1.28 |
+| Sent | 2.00; 2.05; 2.04 | 2.03; 2.07; 2.01 |
+| Datagrams received a block | 8,282; 8,434; 8,282 | 8,296; 8,410; 8,289 |
+| Seconds that the machine's cores waited for their host | 0.4; 2.6; 0.2 | 14.0; 0.2; 0.6 |
+
+No run broke a promise or lacked a delivery, and the devnet gave no warning.
+
+- **The median p99 rose by 16 ms,** and two of three runs were above all of 0.4.0's. The third was below all of them, and the worst had a crowded host. So a loss of up to about 20 ms is neither shown nor ruled out.
+- **Memory rose by 1.4 MiB,** with ranges that do not overlap.
+- A run lasts 35 s with ten blocks, so it shows nothing of a full window, such as the reading of stored blocks once a minute. It does not time the 201.
