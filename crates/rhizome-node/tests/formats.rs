@@ -1,4 +1,4 @@
-//! Directories that earlier releases wrote. `tests/formats/make.sh` says how.
+//! Directories that this release and earlier ones wrote. `tests/formats/make.sh` says how.
 #![cfg(test)]
 
 use std::collections::BTreeSet;
@@ -44,7 +44,8 @@ fn lay_out(fixture: &str, dir: &Path) -> [Config; 2] {
 async fn opens_whole(fixture: &str, from: u32, origin: Origin) {
     let dir = tempfile::tempdir().unwrap();
     let configs = lay_out(fixture, dir.path());
-    assert_eq!(configs[0].opening().unwrap(), Opening::Migrate { from });
+    let opening = if from < Label::FORMAT { Opening::Migrate { from } } else { Opening::Use };
+    assert_eq!(configs[0].opening().unwrap(), opening);
     let block = |height: u64| format!("block {height}");
     for newest in 7..=8 {
         let nodes = configs.clone().map(|config| Node::start(config).unwrap());
@@ -152,13 +153,24 @@ async fn format_7_opens_whole() {
 }
 
 #[tokio::test]
+async fn format_8_opens_whole() {
+    opens_whole("8", 8, Origin::Own).await;
+}
+
+#[tokio::test]
 async fn format_9_opens_whole() {
     opens_whole("9", 9, Origin::Own).await;
 }
 
 #[tokio::test]
-async fn blocks_of_formats_5_to_9_are_served_to_a_node_with_an_empty_disk() {
-    tokio::join!(is_served("5"), is_served("6"), is_served("7"), is_served("9"));
+async fn format_10_opens_whole() {
+    opens_whole("10", 10, Origin::Own).await;
+}
+
+#[tokio::test]
+async fn blocks_of_formats_5_to_10_are_served_to_a_node_with_an_empty_disk() {
+    tokio::join!(is_served("5"), is_served("6"), is_served("7"));
+    tokio::join!(is_served("8"), is_served("9"), is_served("10"));
 }
 
 #[tokio::test]

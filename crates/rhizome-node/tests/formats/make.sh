@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# make.sh DIR BINARY [LATER_BINARY]: runs two nodes of an old build, and keeps their keys and data in DIR.
+# make.sh DIR BINARY [LATER_BINARY]: runs two nodes of a build, and keeps their keys and data in DIR.
 #
 # The nodes deliver the blocks "block 1" to "block 6", and keep the last four. A later binary then opens the
 # directories once. The folders here came from these commits:
-#   1: 299696c8   3: b20fbf1   4: 58de0dd9   5: d93c17f   6: 9de79311   7: 6785ae70   9: 970251a5
-#   5-6: d93c17f, then 9de79311
+#   1: 299696c8   3: b20fbf1   4: 58de0dd9   5: d93c17f   6: 9de79311   7: 6785ae70   8: 77238ca7
+#   9: 970251a5   10: becc1b65   5-6: d93c17f, then 9de79311
 set -euo pipefail
 out=$1 work=$(mktemp -d) pids=()
 trap 'kill "${pids[@]}" 2>/dev/null || true; rm -rf "$work"' EXIT
@@ -37,5 +37,5 @@ for node in 0 1; do
     mkdir -p "$to"
     cp -r "$from/node.key" "$from/data/blocks" "$to"
     # The mirror is the same, and the rest of the log is zeros.
-    head -c 12288 "$from/data/deliveries.log" >"$to/deliveries"
+    head -c 16384 "$from/data/deliveries.log" >"$to/deliveries"
 done
