@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Upgrades three real networks of 0.3.0 by the changelog's steps, and checks that they lose nothing.
+"""Upgrades three real networks of 0.3.0 or 0.4.0 by the changelog's steps, and checks that they lose nothing.
 
     release_upgrade.py OLD_BINARY NEW_BINARY
 
 Each has six public members, a hidden producer behind two sentries, a follower and a polluter that is cut off.
 The hidden producer signs alone, or shares every height with one that it trusts, or takes turns with two others.
-It needs no root, and takes the Python client of 0.3.0 from git's history.
+It needs no root, and takes the old release's Python client from git's history.
 """
 
 import http.client
@@ -24,7 +24,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-OLD_COMMIT = "9de79311"
+RELEASE_COMMITS = {"0.3.0": "9de79311", "0.4.0": "77238ca7"}
 HIDDEN, SENTRIES, VICTIM, EMPTIED, POLLUTER, FOLLOWER = 0, (3, 4), 5, 6, 7, 8
 HONEST = [0, 1, 2, 3, 4, 5, 6, 8]
 SIZES = [300_000, 1, 8 << 20, 5_000, 1 << 20]
@@ -174,6 +174,9 @@ def make_history(network: Network, old: Path) -> None:
     others = [node for node in HONEST if node != VICTIM]
     network.start(old, others)
     network.spawn(POLLUTER, old, "peer", "--kind", "polluter", "--records", os.devnull, "--config", network.config(POLLUTER))
+    # A node listens before it has made its token, so an earlier `PUT` would go without one.
+    for node in others:
+        network.final(node, "/livez")
     network.publish(1)
     time.sleep(3)
     network.stop(others)
@@ -184,6 +187,18 @@ def make_history(network: Network, old: Path) -> None:
     network.publish(11)
     for node in HONEST:
         network.has_every_block(node)
+
+
+def add_genesis(network: Network, binary: Path) -> None:
+    """Does nothing if the roster has the line already, or the release has none."""
+    statuses = "".join(run(binary, "status", "--config", network.config(node)) for node in HONEST)
+    if lines := set(re.findall(r"^genesis = .*", statuses, re.MULTILINE)):
+        (genesis,) = lines
+        if network.roster.read_text().startswith(genesis):
+            return
+        prepend(network.roster, genesis)
+        for node in HONEST:
+            run(binary, "reload", "--config", network.config(node))
 
 
 def follow_the_steps(network: Network, new: Path) -> None:
@@ -198,17 +213,15 @@ def follow_the_steps(network: Network, new: Path) -> None:
         assert set(midway) <= {0, 200, 503}, f"the last block is denied midway: {midway}"
     for node in HONEST:
         assert network.final(node, "/readyz")[0] == 200
-    statuses = "".join(run(new, "status", "--config", network.config(node)) for node in HONEST)
-    (genesis,) = set(re.findall(r"^genesis = .*", statuses, re.MULTILINE))
-    prepend(network.roster, genesis)
-    for node in HONEST:
-        run(new, "reload", "--config", network.config(node))
+    add_genesis(network, new)
+    assert network.roster.read_text().startswith("genesis = "), "no node has printed the line"
 
 
 def play(network: Network, old: Path, new: Path, client: Path) -> None:
     saved = network.folder / "saved"
     network.spawn("client", sys.executable, client, network.address(FOLLOWER), "follow", saved)
     make_history(network, old)
+    add_genesis(network, old)
     seen = len(network.blocks)
     events = {node: network.events(old, node, seen) for node in HONEST}
     cut_offs = {node: network.cut_offs(node) for node in HONEST}
@@ -235,6 +248,8 @@ def play(network: Network, old: Path, new: Path, client: Path) -> None:
         shutil.rmtree(network.data(node))
         network.start(new, [node])
         network.final(node, "/livez")
+    eventually("the emptied producer is outdated", lambda: network.read(HIDDEN, "/v1/status")["outdated"])
+    assert network.final(HIDDEN, "/v1/highest-signed", json.dumps({"height": len(network.blocks)}).encode())[0] == 204
     network.signs_no_height_again()
 
     height, block = network.next_block()
@@ -259,7 +274,7 @@ def play(network: Network, old: Path, new: Path, client: Path) -> None:
 
     network.stop(HONEST)
     network.roster.write_text(old_roster)
-    assert "format" in run(old, "run", "--config", network.config(VICTIM), check=False), "0.3.0 must refuse a migrated directory"
+    assert "format" in run(old, "run", "--config", network.config(VICTIM), check=False), "the old release must refuse a migrated directory"
 
 
 def upgrade(work: Path, old: Path, new: Path, producers: int) -> None:
@@ -277,7 +292,8 @@ def main() -> None:
     old, new = (Path(path).resolve() for path in sys.argv[1:])
     work = Path(tempfile.mkdtemp(prefix="rhizome-upgrade-"))
     print(f"A failure leaves its logs in {work}", flush=True)
-    run("git", "-C", Path(__file__).resolve().parents[1], "archive", "-o", work / "old.tar", OLD_COMMIT, "examples")
+    commit = RELEASE_COMMITS[run(old, "--version").split()[1]]
+    run("git", "-C", Path(__file__).resolve().parents[1], "archive", "-o", work / "old.tar", commit, "examples")
     run("tar", "-xf", work / "old.tar", "-C", work)
     with ThreadPoolExecutor() as pool:
         for outcome in [pool.submit(upgrade, work, old, new, producers) for producers in SCHEDULES]:
