@@ -8,6 +8,6 @@
 
 **Fix.** Evidence is two headers of one producer and height with different hashes. `Equivocation::verify` checks a pair against a roster, by the same rule. A second manifest counts in `rhizome_producer_faults_total`.
 
-**Test.** `the_first_evidence_against_a_producer_is_for_two_blocks_and_not_for_its_restart` in `crates/rhizome-transport/tests/events.rs`, and the one in `crates/rhizome-mesh/src/evidence.rs`.
+**Test.** `the_first_evidence_against_a_producer_is_for_two_blocks_and_not_for_its_restart` in `crates/rhizome-transport/tests/events.rs`, and the one in `crates/rhizome-multicast/src/evidence.rs`.
 
 **Cost.** Nothing is kept against a producer that signs two manifests for one block.

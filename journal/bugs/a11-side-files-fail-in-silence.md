@@ -10,6 +10,6 @@ The same held for `entered`, `bulletins`, `neighbours` and `rates`. And a writer
 **Fix.** No right answer [rests on such a file](../skips.md) any more: `skips` replaces `signers`, and its loss costs only needless gaps and refused receipts. Each failure is logged as an error, and is in the status's `file_errors` until the file has been written again.
 `skips`, `entered` and `bulletins` no longer wait behind blocks.
 
-**Test.** `crates/rhizome-node/src/store/tests/file_errors.rs`, and `no_block_is_confirmed_under_a_stored_skip_*` and `a_node_that_has_lost_its_proofs_*` in `crates/rhizome-lab/tests/control_plane/skip_proofs.rs`.
+**Test.** `crates/rhizome-store/src/tests/file_errors.rs`, and `no_block_is_confirmed_under_a_stored_skip_*` and `a_node_that_has_lost_its_proofs_*` in `crates/rhizome-lab/tests/control_plane/skip_proofs.rs`.
 
 **Cost.** A changed bit in `bulletins` still goes unreported, since that file has signatures and no checksum. The node drops that bulletin.

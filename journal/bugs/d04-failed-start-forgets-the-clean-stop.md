@@ -8,6 +8,6 @@
 
 **Fix.** If a copy of the log is unreadable, the rewrite removes the note.
 
-**Test.** `a_start_that_fails_does_not_make_the_next_one_distrust_the_mirror` in `crates/rhizome-node/src/store/tests/damage.rs`.
+**Test.** `a_start_that_fails_does_not_make_the_next_one_distrust_the_mirror` in `crates/rhizome-store/src/tests/damage.rs`.
 
 **Cost.** None.

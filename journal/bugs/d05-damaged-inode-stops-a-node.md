@@ -10,7 +10,7 @@ The first fix lost data. One wrong bit in the inode of `blocks` moved the node o
 **Fix.** When writing, replacing or removing a name fails, and the file system calls its inode corrupt, it goes on as `NAME.spare1`. So do the two folders. A read still fails until then, so the log's rules hold as they are.
 A spare file is newer than the one that it hides, but a spare folder begins empty. So each start merges the earlier folders that it can read into the present one: it links each file whose name is free, syncs, and only then removes the old names.
 
-**Test.** `a_node_stores_blocks_although_one_name_in_its_directory_cannot_be_used` in `crates/rhizome-node/tests/disk_faults.rs`, and `a_store_goes_on_and_forgets_no_delivery_whichever_inode_is_damaged` and the two after it in `crates/rhizome-node/src/store/tests/real_disk.rs`. Real processes on ext4, with the inode of each of eight names cleared in turn after a clean stop: the node started, stored and served its blocks, 8 of 8.
+**Test.** `a_node_stores_blocks_although_one_name_in_its_directory_cannot_be_used` in `crates/rhizome-node/tests/disk_faults.rs`, and `a_store_goes_on_and_forgets_no_delivery_whichever_inode_is_damaged` and the two after it in `crates/rhizome-store/src/tests/real_disk.rs`. Real processes on ext4, with the inode of each of eight names cleared in turn after a clean stop: the node started, stored and served its blocks, 8 of 8.
 The merging: `blocks_and_evidence_come_back_when_their_inodes_are_mended` and the two after it, in the same file. One starts from the states that a power loss can leave; no power was cut.
 Real processes on ext4, with a wrong bit and then `fsck`: the only holder served its blocks again in 3 of 3 runs for `blocks`, and in 1 of 1 for a single file. The merged files were pruned in their turn.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A sync fails unless the file's name still leads to the open file. If one of the log's two files is still the node's own, both are then written anew. If neither is, the node writes no log and stores no block until it is restarted.
 
-**Test.** `nodes_whose_logs_are_replaced_by_copies_confirm_nothing` in `crates/rhizome/tests/processes/faults.rs`, and `a_file_that_is_swapped_for_a_copy_cannot_be_synced` and `a_log_is_written_anew_only_*` in `crates/rhizome-node/src/store/tests/real_disk.rs`.
+**Test.** `nodes_whose_logs_are_replaced_by_copies_confirm_nothing` in `crates/rhizome/tests/processes/faults.rs`, and `a_file_that_is_swapped_for_a_copy_cannot_be_synced` and `a_log_is_written_anew_only_*` in `crates/rhizome-store/src/tests/real_disk.rs`.
 
 **Cost.** Two `stat` calls for each sync, not measured, and two more open files. Blocks that were confirmed between the copy and the swap are gone, as with any old backup.

@@ -9,7 +9,7 @@ With a longer log from before a wipe, a block that got 201 *after* the copy was 
 
 **Fix.** After each append the log reads back the batch and the slot on either side. If they are not what it wrote, the append fails, and both files are written anew from memory. A read that fails is no alarm.
 
-**Test.** `nodes_whose_logs_are_overwritten_in_place_*` in `crates/rhizome/tests/processes/faults.rs`, and `*_overwritten_*` in `crates/rhizome-node/src/store/tests/damage.rs`.
+**Test.** `nodes_whose_logs_are_overwritten_in_place_*` in `crates/rhizome/tests/processes/faults.rs`, and `*_overwritten_*` in `crates/rhizome-store/src/tests/damage.rs`.
 
 **Cost.** Two small reads for each append, not measured. The write that meets the copy fails, so a `PUT` may have to be repeated.
 A node that stops before its next record starts from the copy, as from any old backup. A block file that the copy has spoilt is found at its next read.

@@ -9,7 +9,7 @@ The node had started a second after the others, so it was ready at once, and the
 
 **Fix.** Every late timer counts. The test is unchanged.
 
-**Test.** `a_pause_before_the_first_sample_is_a_stall_and_the_time_before_the_start_is_none` in `crates/rhizome-mesh/src/sampler.rs`. On real processes, a node was paused for 2 s as soon as it had its neighbours.
+**Test.** `a_pause_before_the_first_sample_is_a_stall_and_the_time_before_the_start_is_none` in `crates/rhizome-multicast/src/sampler.rs`. On real processes, a node was paused for 2 s as soon as it had its neighbours.
 `status` named the pause in 0 of 10 runs before, and in 10 of 10 after.
 
 **Cost.** None. No decision depends on the samples.

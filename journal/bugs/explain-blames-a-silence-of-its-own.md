@@ -8,6 +8,6 @@
 
 **Fix.** A silence counts only up to the time through which the node has read its socket.
 
-**Test.** `a_neighbour_is_not_silent_for_the_time_that_this_node_has_left_its_socket_unread` in `crates/rhizome-mesh/src/sampler.rs`. The same case then showed no silence for any of 25 blocks.
+**Test.** `a_neighbour_is_not_silent_for_the_time_that_this_node_has_left_its_socket_unread` in `crates/rhizome-multicast/src/sampler.rs`. The same case then showed no silence for any of 25 blocks.
 
 **Cost.** None. No decision depends on the samples.

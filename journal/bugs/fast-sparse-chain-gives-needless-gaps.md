@@ -17,7 +17,7 @@ Once witnesses kept their proofs, each empty disk and each long absence still co
 - A node copies the proofs that it lacks from over half of the witnesses: below its floor after a start, in each hole between its headers that lasts 1 s, and in each gap.
 - A witness lists its proofs above its floor too. One that has taken office with an empty disk has closed those heights, and with a long window it prunes nothing for a long time.
 - A survey whose oldest skip is open goes on for the slower witnesses, although newer skips are due.
-- The watermark waits 30 s, not 5 s, if a witness has the proof and another has not answered. To wait so long for any absent witness made a node on an island keep too many blocks, and failed `a_node_that_prunes_while_it_cannot_ask_*`.
+- The watermark waits 30 s, not 5 s, if a witness has the proof and another has not answered. To wait so long for any absent witness made a node on an island keep too many blocks, and failed `a_node_that_cannot_ask_believes_only_*`, as it is now called.
 
 **What was tried.** Real processes: one `storm` each with `SEED=628064978`, on an overloaded machine. None hid a confirmed block.
 

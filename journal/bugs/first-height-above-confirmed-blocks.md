@@ -8,7 +8,7 @@
 
 **Fix.** A reload and a start refuse a `first_height` above any block in the node's log, pruned or not. A log that has forgotten records cannot show where the chain began, so a reload then refuses every rise.
 
-**Test.** `a_first_height_above_a_block_is_refused_by_a_reload_and_by_a_start` and `a_reload_cannot_raise_the_first_height_*` in `crates/rhizome/tests/processes/membership.rs`.
+**Test.** `a_first_height_above_a_block_is_refused_by_a_reload_and_by_a_start` and `nothing_raises_the_first_height_*` in `crates/rhizome/tests/processes/membership.rs`.
 
 **Cost.** `ConfigError` has two more variants. A node does not start with such a roster. To name an old chain's true first height takes a restart.
 

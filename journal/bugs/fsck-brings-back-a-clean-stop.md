@@ -9,6 +9,6 @@ trusted the mirror, which lacked the last delivery, so it could repeat a deliver
 
 **Fix.** If the note has moved to a spare name, removing it leaves that file empty. An empty note says nothing. Other files that come back so do no harm: blocks are checked against the log.
 
-**Test.** `the_note_of_an_earlier_stop_does_not_count_when_its_inode_is_mended` in `crates/rhizome-node/src/store/tests/real_disk.rs`. A directory stands for the damaged inode; no `fsck` was run.
+**Test.** Its own went with the note: a record now counts only once both copies of the log have it. `a_store_goes_on_and_forgets_no_delivery_whichever_inode_is_damaged` in `crates/rhizome-store/src/tests/real_disk.rs` covers the files that are left. A directory stands for the damaged inode; no `fsck` was run.
 
 **Cost.** One empty file after such damage.

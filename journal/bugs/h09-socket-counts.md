@@ -9,7 +9,7 @@ Three other faults were beside these: under `ip_nonlocal_bind` a node took any a
 
 **Fix.** All are counted. Drops are [scaled by the runs that were read](../real-hosts.md#the-sockets-counts), and `rhizome_socket_dropped_runs_total` has the kernel's own figure. An address is the host's own only if the routing table says so.
 
-**Test.** The tests in `crates/rhizome-net/src/socket.rs` and `own.rs`, `every_datagram_that_is_thrown_away_is_counted` in `crates/rhizome-mesh/src/messages.rs`, and `status_names_a_node_that_speaks_another_protocol` in
+**Test.** The tests in `crates/rhizome-net/src/socket.rs` and `own.rs`, `every_datagram_that_is_thrown_away_is_counted` in `crates/rhizome-multicast/src/messages.rs`, and `status_names_a_node_that_speaks_another_protocol` in
 `crates/rhizome/tests/processes/hosts.rs`. In the case that first showed it, the metric said 34,120. Behind a queue of 10 kB, 6,821 refused datagrams were counted where 0.3.0 counted none (real, one run each).
 
 **Cost.** Each ICMP error takes about three system calls.

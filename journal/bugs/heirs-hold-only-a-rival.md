@@ -12,7 +12,7 @@ A new witness counted a height as copied by the test for its own "ready", which 
 or had cancelled the winner or only the loser, or if its judge had put a header off. A second handover then lost all trace of the block.
 
 **Fix.** The block that most of the sources hold takes the listed header's place, if the host has been handed none. At any other height that may be confirmed and that its answers would not list,
-the witness *inherits* that block's name (`epochs/inherited.rs`). The name is synced in the record by which it takes office. Its polls and names then list the height as held, and askers fetch the block by hash. The height is closed, so it gives no receipt.
+the witness *inherits* that block's name. The name is synced in the record by which it takes office. Its polls and names then list the height as held, and askers fetch the block by hash. The height is closed, so it gives no receipt.
 
 | Other option | Why not |
 |---|---|

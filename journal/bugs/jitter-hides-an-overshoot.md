@@ -8,6 +8,6 @@
 
 **Fix.** Where the links have over 2 ms of jitter, the whole queue counts against a step of a fast uplink.
 
-**Test.** `a_step_whose_queue_jitter_hides_*` in `crates/rhizome-mesh/src/congestion/limit.rs`, and `no_scenario_file_breaks_a_promise`, unchanged. Simulated, none of 44 seeds broke, and the worst drop was 8 %.
+**Test.** `a_step_whose_queue_jitter_hides_*` in `crates/rhizome-congestion/src/limit.rs`, and `no_scenario_file_breaks_a_promise`, unchanged. Simulated, none of 44 seeds broke, and the worst drop was 8 %.
 
 **Cost.** On such links blocks raise a rate by less at each step. The p99 of those seeds did not move.

@@ -8,6 +8,6 @@
 
 **Fix.** The socket goes by what it found at its start. A run that the kernel refuses is sent again one by one, and nothing is remembered.
 
-**Test.** `a_destination_that_the_kernel_refuses_does_not_end_segmentation_offload` and `a_run_that_the_kernel_refuses_is_sent_one_by_one` in `crates/rhizome-transport/src/runtime/socket.rs`. Real processes: `audit/links.py gso`, 3 of 3.
+**Test.** `a_destination_that_the_kernel_refuses_does_not_end_segmentation_offload` and `a_run_that_the_kernel_refuses_is_sent_one_by_one_*` in `crates/rhizome-net/src/socket.rs`. Real processes: `audit/links.py gso`, 3 of 3.
 
 **Cost.** On a card that cannot offload, one failed call for each run. Not measured.

@@ -10,6 +10,6 @@ the node started as one that had just been upgraded. Others counted its disk as 
 **Fix.** The store labels the directory as this release's own before a save of the epoch returns, and at any start that finds the file, before it drops that.
 The epoch's record keeps what the first copy needs of the origin.
 
-**Test.** `a_migrated_directory_that_loses_its_epoch_does_not_count_as_migrated_again` in `store/tests/epoch.rs` cuts the power at each step. The test after it brings an old log back.
+**Test.** `a_migrated_directory_that_loses_its_epoch_does_not_count_as_migrated_again` in `crates/rhizome-store/src/tests/epoch.rs` cuts the power at each step. The test after it brings an old log back.
 
 **Cost.** One more rewrite of the log after an upgrade. A whole directory from before its first epoch still looks like an upgrade, and is a fault like any old disk.

@@ -8,7 +8,7 @@
 
 **Fix.** The first search goes on until a train has met a queue or lost a fifth.
 
-**Test.** `trains_that_all_lose_a_little_more_than_the_baseline_do_not_end_the_search` in `crates/rhizome-multicast/src/congestion/tests.rs`, and
+**Test.** `trains_that_all_lose_a_little_more_than_the_baseline_do_not_end_the_search` in `crates/rhizome-congestion/src/tests.rs`, and
 `the_first_block_is_as_fast_as_with_exact_ceilings_through_random_loss` in `crates/rhizome-lab/tests/simulator/congestion.rs`.
 
 **Cost.** A policer near 200 Mbit/s may get two more trains at the first start.

@@ -14,7 +14,7 @@ too. It was no quicker under attack, and it also refused honest rows among 200 n
 
 **Test.** `valid_pieces_that_never_decode_make_no_block_late` and `valid_pieces_that_never_decode_do_not_stop_catch_up` in
 `crates/rhizome-lab/tests/attacks.rs`, and `after_a_failed_decode_only_small_rows_count_and_after_a_second_only_those_are_left` in
-`crates/rhizome-mesh/src/transfer/tests.rs`. Simulated, both scenarios kept every promise on 20 of 20 seeds. On real processes every block came in 3
+`crates/rhizome-multicast/src/transfer/tests.rs`. Simulated, both scenarios kept every promise on 20 of 20 seeds. On real processes every block came in 3
 of 3 runs of `flattener.toml`, with a p99 of 698, 808 and 2,282 ms, which breaks `on-time`, against 1,213 without the attack. The machine's cores were
 full throughout, so the times on real processes say little.
 

@@ -9,7 +9,7 @@ memory for good.
 
 **Fix.** A node passes on requests for parity only while the block is live, as the protocol already said.
 
-**Test.** `a_whole_block_wants_parity_for_a_peer_only_while_it_is_live` in `crates/rhizome-mesh/src/transfer/tests.rs`, and the fuzzer's seed in
+**Test.** `a_whole_block_wants_parity_for_a_peer_only_while_it_is_live` in `crates/rhizome-multicast/src/transfer/tests.rs`, and the fuzzer's seed in
 `crates/rhizome-lab/tests/tamper.rs`. It has no real-process case.
 
 **Cost.** None.

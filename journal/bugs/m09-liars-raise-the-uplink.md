@@ -9,7 +9,7 @@ fared best, which the liars were.
 
 **Fix.** The bound that can raise a rate uses the queue of the links that fared worst.
 
-**Test.** `links_that_deny_a_trains_queue_do_not_raise_the_rate_above_what_the_others_show` in `crates/rhizome-mesh/src/congestion/limit.rs`, and
+**Test.** `links_that_deny_a_trains_queue_do_not_raise_the_rate_above_what_the_others_show` in `crates/rhizome-congestion/src/limit.rs`, and
 `three_liars_do_not_make_a_node_overload_its_uplink` in `crates/rhizome-lab/tests/attacks.rs`. Simulated, `polite` held on 18 of 18 seeds of
 `chaos-three.toml`. It has no real-process case.
 

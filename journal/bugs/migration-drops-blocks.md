@@ -10,6 +10,6 @@
 
 We did not leave them as deliveries and give only the mesh a higher floor: the log's gaps and the answers for heights between the blocks would then disagree until the first pruning. A folder that is never pruned would have doubled the disk for good.
 
-**Test.** `store/tests/formats.rs` opens directories that the old commits wrote, in formats 1, 3, 4, 5 and 6. `store/tests/migration.rs` cuts a migration short at each operation.
+**Test.** `crates/rhizome-node/tests/formats.rs` opens directories that the old commits wrote, in formats 1, 3, 4, 5 and 6. `crates/rhizome-store/src/tests/migration.rs` cuts a migration short at each operation.
 
 **Cost.** Until the window is full of new blocks, such a node keeps up to two windows on disk.

@@ -9,7 +9,7 @@ processes.
 
 **Fix.** A block that two neighbours had by its deadline leaves the window when it is 1.8 s old (P2). Going by the best neighbour would let one liar open the window at any pace.
 
-**Test.** `a_majority_of_slow_relays_does_not_make_the_others_late` in `crates/rhizome-lab/tests/simulator/limits.rs`, and `a_block_leaves_the_window_after_its_turn_*` in `crates/rhizome-mesh/src/transfer/spread.rs`.
+**Test.** `a_majority_of_slow_relays_does_not_make_the_others_late` in `crates/rhizome-lab/tests/simulator/limits.rs`, and `a_block_leaves_the_window_after_its_turn_*` in `crates/rhizome-multicast/src/transfer/spread.rs`.
 Simulated, `on-time` holds on 20 seeds of 20. Real processes were not tried.
 
 **Cost.** `on-time` ranks above `stable` and `polite`, and they pay. Two neighbours that lie can have a slower mesh sent a block every 1.8 s, which took five before. No test plays that. And slow relays no longer slow the

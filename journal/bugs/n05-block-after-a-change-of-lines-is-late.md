@@ -12,7 +12,7 @@ times too fast. After a slow time, paths stay marked as narrow. The audit's case
 **Fix.** An uplink that is offered over 400 Mbit/s and drops half of it is cut after two samples instead of five, even with no queue. Such samples cut no lower than
 200 Mbit/s. Of 25 simulated seeds one was late, at 1,590 ms. Before, 5 of 18 were, by up to 1,714 ms. A cut after one sample was no better.
 
-**Test.** `two_samples_of_a_flood_cut_a_fast_uplink_but_not_below_the_first_guess` in `crates/rhizome-mesh/src/congestion/limit.rs`.
+**Test.** `two_samples_of_a_flood_cut_a_fast_uplink_but_not_below_the_first_guess` in `crates/rhizome-congestion/src/limit.rs`.
 `the_block_after_fast_lines_have_fallen_to_the_slowest_is_on_time` and `the_block_after_fast_lines_have_fallen_is_on_time_on_other_seeds_too` in `crates/rhizome-lab/tests/simulator/limits.rs`.
 
 **Cost.** A burst of loss can cut a fast uplink for a moment. At 1,000 Mbit/s with bursts of 80 % the median delivery went from 535 to 606 ms, and the p99 from 939 to 971, on four seeds.

@@ -7,12 +7,12 @@ processes. Steady loss gives 1.27.
 
 **Cause.** The estimate restarts at the burst's loss, and reaches the sender a round trip later. Its redundancy then arrives whole on a clean link.
 
-**Fix.** The sender tests each link's reports for bursts. Where it finds them, redundancy covers only the loss between them: `congestion/calm.rs`.
+**Fix.** The sender tests each link's reports for bursts. Where it finds them, redundancy covers only the loss between them: `crates/rhizome-congestion/src/calm.rs`.
 Simulated, on ten fresh seeds, the median node now receives 1.28 to 1.38 times the block. The p99 is about 800 ms, and was about 860.
 
 Two refinements lost. Covering the median sample above 27 % of loss made the blocks of [N2](n02-partial-bursts-cut-the-rate.md) later. Covering the mean where a repair is dear broke `lean` on 3 of 6 seeds.
 
-**Test.** `loss_that_comes_in_partial_bursts_is_lean` in `crates/rhizome-lab/tests/simulator/limits.rs`, and the tests in `congestion/calm.rs`.
+**Test.** `loss_that_comes_in_partial_bursts_is_lean` in `crates/rhizome-lab/tests/simulator/limits.rs`, and the tests in `crates/rhizome-congestion/src/calm.rs`.
 
 **Cost.** Where mild bursts fill most of the time, blocks take more repairs. With bursts that lose 35 %, at a mean of 20 %, the p99 of twelve nodes rose from 729 to 860 ms, and the bytes fell from 1.47 to 1.32.
 With bursts that lose 50 %, at a mean of 30 %, an earlier form of the rule took the p99 of 60 nodes from 864 to 990 ms.

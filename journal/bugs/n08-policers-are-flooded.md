@@ -7,12 +7,12 @@ Policers of 200 Mbit/s with a bucket of 1 MB dropped 27 %, and an uplink that fe
 the audit 7 of 12 uplinks dropped over a tenth, up to 19 %, and a downlink of 20 Mbit/s dropped 28 %.
 
 **Cause.** Trains pass a large bucket, so limits start far too high. A cut then goes to a share of the limit and not to what got through, and an undo returns to
-a rate that had lost far more than is excused: `congestion/limit.rs`. [The measurements](../measured-limits.md) have more. The audit's cases were not traced.
+a rate that had lost far more than is excused: `crates/rhizome-congestion/src/limit.rs`. [The measurements](../measured-limits.md) have more. The audit's cases were not traced.
 
 **Fix.** One cause on narrow downlinks is cured. Senders used 70 to 80 % of a limit of 9 Mbit/s, which does not fill it, so it lapsed to 200 in the middle of a block. A short queue now
 confirms a downlink's limit from half its load. That took the drops from 15 to 1 % on the one seed of 15 that showed it.
 
-**Test.** `a_downlink_that_queues_below_its_limit_does_not_lapse` in `crates/rhizome-mesh/src/congestion/limit.rs`. These are expected to fail: `a_policer_with_a_large_bucket_is_not_flooded` and
+**Test.** `a_downlink_that_queues_below_its_limit_does_not_lapse` in `crates/rhizome-congestion/src/limit.rs`. These are expected to fail: `a_policer_with_a_large_bucket_is_not_flooded` and
 `mixes_with_policers_and_shared_lines_are_polite` in `crates/rhizome-lab/tests/simulator/limits.rs`, and `a_producer_whose_line_nearly_fails_does_not_flood_it` in
 `crates/rhizome-lab/tests/simulator/congestion.rs`.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** Simulated, 4 of 4 seeds: 13 s after 25 % of loss had ended, the producer sent 328 Mbit/s into a policer of 200, which dropped 24 %.
 
-**Cause.** Random loss is measured only in pauses of 120 ms. Its only bound is the overall loss, which the policer's drops keep up: `congestion/baseline.rs`.
+**Cause.** Random loss is measured only in pauses of 120 ms. Its only bound is the overall loss, which the policer's drops keep up: `crates/rhizome-congestion/src/baseline.rs`.
 
 **Fix.** None.
 

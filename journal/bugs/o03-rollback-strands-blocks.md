@@ -8,6 +8,6 @@
 
 **Fix.** The format is 6. The migration keeps blocks, cursors and cut-offs, `config check` says that it cannot be undone, and 0.2.0 refuses the directory.
 
-**Test.** `a_directory_of_format_5_keeps_its_blocks_and_is_closed_to_its_release` in `crates/rhizome-node/src/store/tests/migration.rs`.
+**Test.** `a_directory_of_format_5_keeps_its_blocks_and_is_closed_to_its_release` in `crates/rhizome-store/src/tests/migration.rs`.
 
 **Cost.** Going back to 0.2.0 takes an empty directory.

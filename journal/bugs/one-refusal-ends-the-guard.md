@@ -21,7 +21,7 @@ For `publish_copies` it goes by its neighbours and witnesses, or by eight nodes 
 **Fix.** If enough nodes to confirm a block have answered for a minute, and the block is 3 minutes old and in the way, the producer *sets it aside*: it syncs a copy that no pruning removes, and only then goes on. The copy is served by hash.
 There are 16 places. A block that over half of the weight and `publish_copies` others have stored gives its place up to a newer one. Any other keeps it until the operator moves the file.
 
-**Test.** `worst_cases/guard.rs`, whose first test failed before. Mix 304 had ceased to stall before the fix, so it shows nothing. `store/tests/abandoned.rs` and `runtime/writer.rs` in `crates/rhizome-node/src` test the files.
+**Test.** `worst_cases/guard.rs`, whose first test failed before. Mix 304 had ceased to stall before the fix, so it shows nothing. `crates/rhizome-store/src/tests/abandoned.rs` and `runtime/writer.rs` in `crates/rhizome-node/src` test the files.
 
 **Cost.** The window then closes the height, so that block never gets its 201, and a witness that returns later reports a gap.
 

@@ -12,7 +12,7 @@ queues kept it from rising. In one run the producer went from 100 to 63 Mbit/s i
 92 to 99 %, where they had carried 68 to 98. On eight fresh ones they carried 98 to 100 %, from 81 to 100. A bound of 8 ms gave 85 to 99 %.
 
 **Test.** `overloaded_lines_carry_four_fifths_of_what_they_can_on_every_seed` in `crates/rhizome-lab/tests/simulator/limits.rs`, and `a_short_queue_cuts_an_uplink_only_with_drops` in
-`crates/rhizome-mesh/src/congestion/limit.rs`. On real processes, the programme `lines` of `audit/`.
+`crates/rhizome-congestion/src/limit.rs`. On real processes, the programme `lines` of `audit/`.
 
 **Cost.** An uplink may keep a queue of 12 ms. At 100 Mbit/s with queues of 5 ms, the worst queue dropped 5 to 11 %, where it had dropped 7 to 10, on three seeds.
 

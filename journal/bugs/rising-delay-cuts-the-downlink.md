@@ -24,7 +24,7 @@ Those are single real runs on seven cores, which a second mesh shared: all the t
 - Learning the wander under load too took about 0.03 off the bytes. It was not tried under overload, where a node would take its own queues for wander.
 
 **Test.** `a_delay_that_rises_under_load_stalls_no_block` and `delays_that_begin_to_wander_under_load_make_no_block_late` in `crates/rhizome-lab/tests/simulator/limits.rs`, and
-`a_long_delay_without_drops_does_not_cut_a_limit_to_a_load_that_leaves_it_unfilled` in `congestion/limit.rs`.
+`a_long_delay_without_drops_does_not_cut_a_limit_to_a_load_that_leaves_it_unfilled` in `crates/rhizome-congestion/src/limit.rs`.
 
 **Cost.** A slow line with a deep queue may be found only once it drops packets. With queues of 500 ms, on three simulated seeds: when all lines fell to 100 Mbit/s, the worst queue dropped 16 % where it had dropped 5, and the slowest block took 2.7 s where it had taken 2.1.
 When one node's fell to 60, its slowest block took 2.1 s where it had taken 2.0. Of 60 fresh fault mixes of edition 3, 36 broke `polite` where 35 had, and the other promises broke as before.

@@ -8,6 +8,6 @@
 
 **Fix.** After such a failure the store rewrites the log at once. If that succeeds the record is gone, and 507 is true. Otherwise the answer is 503 `in_doubt`, which asks for the same bytes again.
 
-**Test.** `a_signing_that_fails_for_certain_is_never_found_after_a_restart` in `crates/rhizome-node/src/store/tests/crashes.rs`, and `a_block_that_a_restart_sends_was_reported_as_in_doubt` in `crates/rhizome-node/tests/disk_faults.rs`. The story `refused_block_is_sent` of `audit/power_cases.py` held in 3 of 3 runs on real processes.
+**Test.** `a_signing_that_fails_for_certain_is_never_found_after_a_restart` in `crates/rhizome-store/src/tests/crashes.rs`, and `a_block_that_a_restart_sends_was_reported_as_in_doubt` in `crates/rhizome-node/tests/disk_faults.rs`. The story `refused_block_is_sent` of `audit/power_cases.py` held in 3 of 3 runs on real processes.
 
 **Cost.** API: `PublishError::InDoubt` and 503 `in_doubt`.

@@ -8,6 +8,6 @@
 
 **Fix.** An unreadable inode is a lost block. A copy that cannot be read is done without and written afresh, if the other is whole and is known to have every record. The log always has. The mirror has after a clean stop, which `deliveries.stopped` notes. After a crash, the node reads just the slots of the log from the mirror's last one on. If those very sectors are bad it still refuses to start, because going on could repeat a delivery or a signature, and [the manual](../../docs/operating.md#the-data-directory) gives the cure. [B57](b57-bad-sector-needs-an-operator.md) has since replaced the rules for the mirror, and their tests.
 
-**Test.** `a_bad_sector_in_either_copy_of_the_log_changes_nothing_after_a_clean_stop` and `after_a_crash_a_bad_sector_in_the_log_stops_the_start_only_if_it_may_hide_a_record` in `crates/rhizome-node/src/store/tests/damage.rs`. The story `one_log_cannot_be_read` of `audit/power_cases.py` held in 3 of 3 runs on real processes.
+**Test.** `a_bad_sector_in_either_copy_of_the_log_changes_nothing` and `after_a_power_loss_a_bad_sector_in_either_copy_*` in `crates/rhizome-store/src/tests/damage.rs`. The story `one_log_cannot_be_read` of `audit/power_cases.py` held in 3 of 3 runs on real processes.
 
 **Cost.** Two more syncs at a clean stop.

@@ -14,6 +14,6 @@
 A producer takes one reply for each of its last 512 requests to a member.
 
 **Test.** `a_hidden_producers_flood_leaves_another_its_forwards_and_their_replies`, `a_request_that_was_overtaken_is_not_crowded_out_by_replays` and `a_producer_takes_one_reply_for_each_request`
-in `crates/rhizome-mesh/src/messages.rs`. It has no real-process case.
+in `crates/rhizome-multicast/src/messages.rs`. It has no real-process case.
 
 **Cost.** A sentry may forward 1,024 more requests a second for each further hidden producer that it pins. A node keeps up to 5 KiB for each member that it asks or answers. The wire is unchanged.

@@ -8,6 +8,6 @@
 
 **Fix.** `entered`, `bulletins` and `confirmed` are hints too: any crash leaves them behind the node's state. A failed read shows in `file_errors`. An unreadable `skips` still fails the start, since the node's promises rest on it, and the manual says so.
 
-**Test.** `an_unreadable_hint_is_shown_and_unreadable_skips_fail_the_start` in `crates/rhizome-store/src/tests/file_errors.rs`. `starts.rs` lets a start go without one of the three only if it reports that.
+**Test.** `an_unreadable_file_is_shown_and_not_used_and_stops_no_start` in `crates/rhizome-store/src/tests/file_errors.rs`. `starts.rs` lets a start go without one of the three only if it reports that.
 
 **Cost.** One failed read of a hint costs as much time as its loss.

@@ -8,6 +8,6 @@
 
 **Fix.** The room is at least what the start found in the window, or among the abandoned blocks. It is not their sum, which would grow with every start.
 
-**Test.** `a_start_with_less_room_keeps_the_blocks_that_it_found` in `crates/rhizome-store/src/tests/abandoned.rs`.
+**Test.** `other_blocks_stay_beyond_their_room_until_their_marks_are_deleted` in `crates/rhizome-store/src/tests/abandoned.rs`. It came with a later rule, by which [no block that may be the only copy is removed](../../docs/guarantees.md#when-a-quorum-is-missing).
 
 **Cost.** Abandoned blocks may keep the room of the former settings, which is more than `config check` states, until their marks are deleted.

@@ -15,8 +15,8 @@
 A block that was live, and has waited 1.5 s for cores, does not give way (K6).
 
 **Test.** `a_mesh_that_needs_longer_for_a_block_than_the_block_is_live_*` in `crates/rhizome-lab/tests/simulator/congestion.rs`, unchanged. For the first three causes:
-`a_thread_that_waits_for_a_core_returns_to_its_socket_however_many_jobs_are_left` in `crates/rhizome-mesh/src/allowance.rs`, `half_a_block_is_kept_although_*` in `crates/rhizome-lab/tests/verification/waiting.rs`,
-and `a_starved_node_leaves_a_parent_*` in `crates/rhizome-mesh/src/transfer/tests.rs`.
+`a_thread_that_waits_for_a_core_returns_to_its_socket_however_many_jobs_are_left` in `crates/rhizome-multicast/src/allowance.rs`, `half_a_block_is_kept_although_*` in `crates/rhizome-lab/tests/verification/waiting.rs`,
+and `a_starved_node_leaves_a_parent_*` in `crates/rhizome-multicast/src/transfer/tests.rs`.
 
 | Simulated | Seeds with a p99 over 22 s | Worst p99 | Slowest delivery |
 |---|--:|--:|--:|
@@ -50,8 +50,8 @@ After changes to the rate controller the test failed on seeds 8 and 16. On both,
 The bound of 1.5 s does better here, but it fails `a_starved_node_leaves_a_parent_*`, in which a starved node must still wait after 3 s.
 We also tried to start no job, not even on a worker, after 5 ms of a turn. That left 2 seeds of 30 over 22 s, one at 54 s.
 
-The tests are `a_node_that_is_starved_most_of_the_time_*` in `crates/rhizome-mesh/src/transfer/tests.rs`, `a_long_stall_is_no_pause_*` in `crates/rhizome-mesh/src/congestion/stall.rs`,
-and `the_delays_of_a_starved_host_*` and both of `a_starved_host_*` in `crates/rhizome-mesh/src/congestion/tests.rs`.
+The tests are `a_node_that_is_starved_most_of_the_time_*` in `crates/rhizome-multicast/src/transfer/tests.rs`, `a_long_stall_is_no_pause_*` in `crates/rhizome-congestion/src/stall.rs`,
+and `the_delays_of_a_starved_host_*` and both of `a_starved_host_*` in `crates/rhizome-congestion/src/tests.rs`.
 
 The cost is that a node which stays starved learns its uplink's rate only from blocks, and does not learn that its delays have begun to wander. None of this was measured on real processes.
 

@@ -12,7 +12,7 @@ Believing only a quorum that still keeps the heights was rejected: it gives need
 Two testers broke earlier forms. A sparse standby's blocks crowded the run out of an answer, so spans are joined and never dropped. Remembering all that answers had listed gave both silent and needless gaps, so a node keeps only
 the last answers, and the held blocks that refute one of its headers.
 
-**Test.** `a_node_that_returns_after_a_standbys_blocks_were_pruned_reports_them`, `members_remember_a_standbys_pruned_blocks_*`, `a_node_that_prunes_while_it_cannot_ask_*`, `a_standby_with_more_sparse_blocks_*`, `a_node_that_starts_long_before_*` and both of `a_standby_that_signs_nothing_*` in `crates/rhizome-lab/tests/control_plane/terms.rs`.
+**Test.** `a_node_that_returns_after_a_standbys_blocks_were_pruned_reports_them`, `a_node_that_returns_denies_only_the_proven_*`, `a_node_that_cannot_ask_believes_only_*`, `a_standby_with_more_sparse_blocks_*`, `a_node_that_starts_long_before_*` and both of `a_standby_that_signs_nothing_*` in `crates/rhizome-lab/tests/control_plane/terms.rs`.
 
 **Cost.** A new file. A node that restarts in a minority and gets over 32 blocks there reports skipped heights as gaps, and keeps the blocks of 5 s more meanwhile. A `Transport` has no disk, and forgets at a restart. So does a member that loses its disk, and with half of the disks lost the gap is silent again.
 As with "ready", a node cannot see a cut for 5 s: one whose whole window passes in that time believes the header.

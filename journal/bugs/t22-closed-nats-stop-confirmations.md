@@ -15,7 +15,7 @@ a block took 2.6 s after its producer's restart, where 23 other seeds took under
 
 Punching was not tried. A NAT that picks a new port for each destination defeats it, and the audit's does.
 
-**Test.** `a_producer_behind_a_closed_nat_confirms_*` and `members_behind_closed_nats_*` in `crates/rhizome-lab/tests/control_plane/witnesses.rs`, and three in `crates/rhizome-mesh/src/messages.rs`.
+**Test.** `a_producer_behind_a_closed_nat_confirms_*` and `members_behind_closed_nats_*` in `crates/rhizome-lab/tests/control_plane/witnesses.rs`, and three in `crates/rhizome-multicast/src/messages.rs`.
 On real processes the audit's `walled` had 56 blocks of 56 confirmed, and 0 of 4 before, in one run each. `nats` held too.
 
 **Cost.** A node that lacks its quorum for 1.5 s sends each request to a silent member twice, until that member answers. The first wait that needs a detour takes those 1.5 s. No format has changed.

@@ -8,6 +8,6 @@
 
 **Fix.** A reload gives every wait its quorum and jurors anew. A tester showed that a first form gave a deposed producer a quorum of none, and another that a term which was cut short did not count. So a node confirms no block at a height that it may no longer sign.
 
-**Test.** `a_block_that_waits_across_a_reload_needs_the_new_quorum` and `a_producer_that_loses_its_place_*` in `crates/rhizome-lab/tests/control_plane/witnesses.rs`, and `growth_during_a_put` in `audit/lists.py`.
+**Test.** `a_block_that_waits_across_a_reload_needs_the_quorum_in_office` and `a_producer_that_loses_its_place_*` in `crates/rhizome-lab/tests/control_plane/witnesses.rs`, and `growth_during_a_put` in `audit/lists.py`.
 
 **Cost.** None.

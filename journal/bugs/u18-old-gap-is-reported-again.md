@@ -8,6 +8,6 @@
 
 **Fix.** Such a gap stays in force until the floor has passed it, and pruning leaves its heights out.
 
-**Test.** `a_gap_that_an_earlier_release_reported_above_the_floor_is_not_reported_again` in `crates/rhizome-node/src/store/tests/migration.rs`. The review's upgrade of four real nodes from `d93c17f` gave each gap once in 3 of 3 runs.
+**Test.** `a_gap_that_an_earlier_release_reported_above_the_floor_is_not_reported_again` in `crates/rhizome-store/src/tests/migration.rs`. The review's upgrade of four real nodes from `d93c17f` gave each gap once in 3 of 3 runs.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It answers 409 `too_old` if most neighbours listed only higher heights both before and after the 10 s wait.
 
-**Test.** `a_block_that_is_put_again_after_the_witnesses_have_pruned_it_is_too_old` in `crates/rhizome-lab/tests/control_plane/receipts.rs`.
+**Test.** `a_block_that_is_put_again_after_the_witnesses_have_pruned_it_is_too_old_*` in `crates/rhizome-lab/tests/control_plane/receipts.rs`.
 
 **Cost.** The neighbours stand in for the witnesses. If most of them are hostile, they can turn an `unconfirmed` into a `too_old`. If most keep more blocks than the witnesses do, the answer stays `unconfirmed`.

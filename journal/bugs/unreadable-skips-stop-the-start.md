@@ -11,6 +11,6 @@ No later start may use the file's waivers after that. So the file's checksum has
 
 We did not move the skips themselves into the log. A sparse chain saves up to 68 kB of them every second, which would push clients' cursors out within half a minute.
 
-**Test.** `an_unreadable_file_is_shown_and_stops_no_start` and `skips_that_a_start_could_not_read_never_count_again_and_later_ones_do` in `crates/rhizome-store/src/tests/file_errors.rs`. `no_error_makes_a_start_miss_a_file` shows that one failed read loses nothing.
+**Test.** `an_unreadable_file_is_shown_and_not_used_and_stops_no_start` and `skips_that_a_start_could_not_read_never_count_again_and_later_ones_do` in `crates/rhizome-store/src/tests/file_errors.rs`. `no_error_makes_a_start_miss_a_file` shows that one failed read loses nothing.
 
 **Cost.** Three failed reads in a row cost what damage does.

@@ -5,7 +5,7 @@
 **How it showed.** On real processes a node with `downlink_mbit = 80` caught up at 20 or 30 % loss. When the loss ended, 84 to 88 Mbit/s arrived for a second, in
 3 of 3 runs.
 
-**Cause.** By reading: a grant is raised by the random loss, whose estimate lags. See `grant` in `congestion/downlink.rs`.
+**Cause.** By reading: a grant is raised by the random loss, whose estimate lags. See `grant` in `crates/rhizome-congestion/src/downlink.rs`.
 
 **Fix.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Both are replaced atomically and synced, on the thread that keeps the notes, so no block waits for it. A write that fails is tried again.
 
-**Test.** `where_the_chain_was_is_remembered_through_power_loss` in `crates/rhizome-node/src/store/tests/records.rs`, and the tester's case on the disks of `audit/power.py`, 3 runs of 3.
+**Test.** `where_the_chain_was_is_remembered_through_power_loss` in `crates/rhizome-store/src/tests/records.rs`, and the tester's case on the disks of `audit/power.py`, 3 runs of 3.
 
 **Cost.** Up to four syncs a second at a node that has a position. Not measured. What was entered in the last second before the loss may still be forgotten.
