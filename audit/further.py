@@ -93,7 +93,6 @@ def kept(h):
 
 
 def replies(h):
-    """ "About 13 Mbit/s" is read as 15."""
     lines = []
     for batch in h.of["replies"]:
         for size, sizes in batch["sizes"]:
@@ -105,7 +104,7 @@ def replies(h):
     for flood in h.of["flood"]:
         sent, replied = (flood[field] * 8e-6 / flood["seconds"] for field in ("sent", "replied"))
         lines.append(f"{flood['name']}: {replied:.1f} Mbit/s for {sent:.0f}")
-        if replied > min(15, sent):
+        if replied > min(13, sent):
             yield lines[-1]
     return "; ".join(lines)
 
