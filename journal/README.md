@@ -187,6 +187,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Regressions](regressions.md) | current | |
 | [Mutations](mutations.md) | current | |
 | [Baselines](baselines.md) | current | |
+| [What the fixes of 0.5.0 cost](cost-of-0.5.md) | current | |
 | [Tuning](tuning.md) | history | [regressions](regressions.md) |
 
 ## What did earlier code measure?

@@ -24,3 +24,18 @@ No run broke a promise or lacked a delivery, and the devnet gave no warning.
 - **The median p99 rose by 16 ms,** and two of three runs were above all of 0.4.0's. The third was below all of them, and the worst had a crowded host. So a loss of up to about 20 ms is neither shown nor ruled out.
 - **Memory rose by 1.4 MiB,** with ranges that do not overlap.
 - A run lasts 35 s with ten blocks, so it shows nothing of a full window, such as the reading of stored blocks once a minute. It does not time the 201.
+
+## What a healthy run does not show
+
+Each bug's file has its own cost. These are the largest, and most were not timed.
+
+| Cost | For |
+|---|---|
+| All nodes upgrade together, and a roll-back takes empty directories. | Protocol 13 and format 10 |
+| A producer that has lost its disk, and a standby, sign nothing until the operator gives a height. Every start takes two more round trips. | [Numbered starts](numbered-starts.md#costs) |
+| A 404 is a 503 while a third of the stake is away, or an archive is silent. | [RC2](bugs/rc2-one-restored-witness-denies-a-block.md), [B20](bugs/b20-silence-counts-as-no.md) |
+| A witness with an old or empty disk is out of office until it has copied its window. | [Custody](custody.md) |
+| A follower or a hidden member is not ready while over half of its pins are down. | [CO4](bugs/co4-one-lying-pin-denies-a-block.md) |
+| A node may keep several windows on its disk: of inherited blocks, abandoned ones and those after a leap. | [Custody](custody.md), [leaps](leaps.md) |
+| A record waits for the syncs of both logs. A segment and a remote signature take a second sync. | [B57](bugs/b57-bad-sector-needs-an-operator.md), [B16](bugs/b16-lost-segments-free-a-signed-height.md) |
+| A node reads its window again once a minute, at up to 24 MB/s. | [B10](bugs/b10-rotten-file-is-never-mended.md) |
