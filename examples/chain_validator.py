@@ -5,16 +5,20 @@
 The consensus is a toy. Proposers take the roster's turns, and a block is decided once over two thirds of the stake have
 voted for it or for its child. There is no change of leader, so the chain waits for a proposer that is down. A validator
 that is behind judges the newest votes by the last stakes that it knows, and then follows the parents' hashes back.
+A proposer that has lost its disk may have signed the awaited height already, so a block's bytes follow from its head.
+Only if `proposed/` is lost too, just after a proposal with changes, can its key sign two blocks at one height.
 
 DIRECTORY has the node's files, and these:
 
     genesis.toml   the first roster
     decided        a line of JSON for each block
     archive/       the blocks, with their proofs
+    proposed/      the head of this validator's last proposal
     served         the heights that the archive has been asked for and had
     submitted      any changes that this validator should put in its next block, in JSON
 """
 
+import hashlib
 import json
 import os
 import queue
@@ -28,7 +32,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from client import Archive, Node, Refused
+from client import Archive, Node, Refused, save
 
 BLOCK_BYTES = 64 << 10
 BLOCK_SECONDS = 0.2
@@ -115,7 +119,9 @@ class Validator:
         # The deliveries by height, and the voters by height and hash.
         self.proposals: dict[int, dict[str, Any]] = {}
         self.voters: defaultdict[tuple[int, str], set[str]] = defaultdict(set)
-        self.vote: dict[str, Any] = {"height": 0}
+        # The highest height that each validator has voted for, as far as this process has heard.
+        self.heights: dict[str, int] = {self.key: 0}
+        self.vote: dict[str, Any] = {"height": 0, "hash": NO_PARENT, "parent": NO_PARENT}
         self.vote_at = 0.0
         # A validator that is behind learns of decisions only from a quorum's votes.
         if decisions:
@@ -131,13 +137,15 @@ class Validator:
                 kind, event = self.inbox.get(timeout=VOTE_AGAIN_SECONDS / 4)
                 if kind == "vote":
                     self.count(event["from"], event)
+                elif kind == "outdated":
+                    self.propose_again(event["height"])
                 else:
                     self.proposals.setdefault(event["height"], event)
             except queue.Empty:
                 pass
             self.decide()
             self.judge_proposal()
-            if self.vote["height"] and time.monotonic() >= self.vote_at:
+            if time.monotonic() >= self.vote_at:
                 self.node.send("votes", json.dumps(self.vote).encode())
                 self.vote_at = time.monotonic() + VOTE_AGAIN_SECONDS
 
@@ -169,19 +177,39 @@ class Validator:
     def propose(self, height: int, parent: str) -> None:
         """The votes say who has the block, so the proposer does not wait for the node's own confirmation."""
         time.sleep(BLOCK_SECONDS)
-        submitted, changes = self.directory / "submitted", {}
-        if submitted.exists():
-            changes = json.loads(submitted.read_text())
-        head = json.dumps({"parent": parent, "proposer": self.key, "changes": changes})
+        head, submitted = self.head_after(parent), self.directory / "submitted"
+        block = head + b"\n" + hashlib.shake_256(head).digest(BLOCK_BYTES)
         try:
-            self.node.publish(height, f"{head}\n".encode() + os.urandom(BLOCK_BYTES), bytes.fromhex(parent), confirm=False)
+            self.node.publish(height, block, bytes.fromhex(parent), confirm=False)
         except Refused as refusal:
-            # This validator has proposed before a restart, and the node has kept that block.
-            if refusal.error not in ("conflict", "too_old"):
+            if refusal.error == "outdated":
+                self.inbox.put(("outdated", {"height": height}))
+            # With these two, the chain has a block of this height already.
+            elif refusal.error not in ("conflict", "too_old"):
                 raise
         else:
-            if changes:
+            if submitted.exists() and json.loads(submitted.read_text()) == json.loads(head)["changes"]:
                 submitted.unlink()
+
+    def head_after(self, parent: str) -> bytes:
+        """The head of this validator's block on `parent`. It is saved before the first put, so every put has the same."""
+        file, submitted = self.directory / "proposed" / "head", self.directory / "submitted"
+        if file.exists() and json.loads(head := file.read_bytes())["parent"] == parent:
+            return head
+        changes = json.loads(submitted.read_text()) if submitted.exists() else {}
+        head = json.dumps({"parent": parent, "proposer": self.key, "changes": changes}).encode()
+        file.parent.mkdir(exist_ok=True)
+        save(file, head)
+        return head
+
+    def propose_again(self, height: int) -> None:
+        """Follows the refusal `outdated`: the node has lost its disk, and must be told what its key may have signed."""
+        if height <= self.state.height:
+            return
+        # This validator's log may be old too. But no later height has begun while a quorum waits for this one.
+        if self.state.is_quorum({voter for voter, voted in self.heights.items() if voted == height - 1}):
+            self.node.set_highest_signed(height - 1)
+        in_background(self.propose, height, self.state.hash)
 
     def judge_proposal(self) -> None:
         height = self.state.height + 1
@@ -202,6 +230,7 @@ class Validator:
             self.inbox.put(("vote", {**self.vote, "from": self.key}))
 
     def count(self, voter: str, vote: dict[str, Any]) -> None:
+        self.heights[voter] = max(vote["height"], self.heights.get(voter, 0))
         self.voters[vote["height"], vote["hash"]].add(voter)
         self.voters[vote["height"] - 1, vote["parent"]].add(voter)
 

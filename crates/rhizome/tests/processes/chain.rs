@@ -34,9 +34,9 @@ fn seven_validators_keep_one_chain_through_30_percent_loss_over_http_alone() {
     assert!((0.28..0.32).contains(&(lost / all)), "{said}");
 }
 
-/// The chain waits for validator 0, and all restart. Its log is cut short, so that it is sure to be behind.
-const RESTARTS: &str = r#"
-import sys, tempfile, tomllib
+/// Starts four validators and kills the first, for which the chain then waits. A test's own lines follow.
+const WAITING_CHAIN: &str = r#"
+import shutil, sys, tempfile, tomllib
 from contextlib import closing
 from pathlib import Path
 from chain_network import Network
@@ -55,6 +55,10 @@ with tempfile.TemporaryDirectory() as root, closing(Network(sys.argv[1], Path(ro
     network.wait_until("the chain begins", lambda: min(heights()) >= 5)
     network.kill(0)
     network.wait_until("the chain waits", lambda: len(set(heights()[1:])) == 1 and heights()[1] % 4 == 0)
+"#;
+
+/// All restart. The log of validator 0 is cut short, so that it is sure to be behind.
+const RESTARTS: &str = r#"
     network.close()
     log, before = network.home(0) / "decided", max(heights())
     log.write_text(log.read_text().splitlines(keepends=True)[0])
@@ -64,13 +68,43 @@ with tempfile.TemporaryDirectory() as root, closing(Network(sys.argv[1], Path(ro
     print("it goes on")
 "#;
 
-#[test]
-fn a_validator_that_is_behind_catches_up_although_the_others_have_restarted() {
+/// Validator 0 loses its node's data, and then its own files too. Without those it first proposes height 1 again.
+const LOST_DISKS: &str = r#"
+    home = network.home(0)
+    for loses_own_files in (False, True):
+        before = max(heights())
+        shutil.rmtree(home / "data")
+        if loses_own_files:
+            (home / "decided").unlink()
+            shutil.rmtree(home / "archive")
+            shutil.rmtree(home / "proposed")
+        network.start(0)
+        network.wait_until("the chain goes on", lambda: min(heights()) >= before + 8)
+        word = network.node(0).status()["word"]
+        assert word >= before, f"the node was told {word}, and the chain was at {before}"
+        assert not any(network.node(index).evidence() for index in range(4))
+        network.kill(0)
+        network.wait_until("the chain waits", lambda: len(set(heights()[1:])) == 1 and heights()[1] % 4 == 0)
+    print("it goes on")
+"#;
+
+fn assert_goes_on_after(faults: &str) {
     if lacks_python() {
         return;
     }
     let mut command = Command::new("python3");
     command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples"));
-    let said = text(command.args(["-B", "-c", RESTARTS, env!("CARGO_BIN_EXE_rhizome")]));
+    let script = format!("{WAITING_CHAIN}{faults}");
+    let said = text(command.args(["-B", "-c", &script, env!("CARGO_BIN_EXE_rhizome")]));
     assert!(said.contains("it goes on"), "{said}");
+}
+
+#[test]
+fn a_validator_that_is_behind_catches_up_although_the_others_have_restarted() {
+    assert_goes_on_after(RESTARTS);
+}
+
+#[test]
+fn a_validator_that_has_lost_its_disk_proposes_again_and_signs_no_height_twice() {
+    assert_goes_on_after(LOST_DISKS);
 }
