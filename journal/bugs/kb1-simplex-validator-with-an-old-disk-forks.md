@@ -1,6 +1,6 @@
 # KB1, KB3. Validators of the simplex example fork with old or empty disks
 
-**Status:** partly fixed. **Found by:** a tester of the clients, on real processes.
+**Status:** fixed, but for a stall that no fix can end. **Found by:** a tester of the clients, on real processes.
 
 **How it showed.** A former founder started from a backup while the others were paused, and executed 35 other blocks. And two validators with empty disks finalised a second chain from view 1, at which their three followers exited.
 
@@ -12,5 +12,12 @@
 
 **Cost.** A restarted validator votes only while most nodes run, followers included. Each certificate is synced. A validator that has lost its disk may still vote twice in views that were not yet final.
 
-**Still open.** If all validators lose their disks, the chain no longer forks, but it mostly stalls: they execute none of their followers' blocks. The cause is untraced.
-A test of that on real processes passed in 2 of 6 runs, so it can be neither a plain test nor an expected failure.
+**The stall that remains.** If all validators lose their disks at once, the chain mostly stalls. That was traced on real processes, with two validators and three followers, and has two causes.
+
+| The validators are killed | Runs | What happened |
+|---|--:|---|
+| In full flow | 5 of 6 stalled | The followers had a certificate, and none had its block or one of that block's ancestors. All five nodes went on asking for that one hash. |
+| After the followers have caught up | 6 of 6 looked stalled for 25 s | The validators were fetching, newest first, at 2 s a block. [A member takes a block from a follower only after that long](u10-sync-from-genesis.md). They execute none until they have all. |
+
+No fix is possible for the first. A final block is stored by the validators that voted for it, and all of those disks are gone. Any chain that went on would contradict the certificate, so there is no expected failure either.
+The second ends by itself: `validators_that_have_all_lost_their_disks_go_on_*` passed 12 of 12 runs.

@@ -191,7 +191,7 @@ fn is_running(network: &Network, index: usize) -> bool {
     arguments.flatten().any(|arguments| arguments.contains(&home))
 }
 
-/// They may stall: see `journal/bugs/kb1-simplex-validator-with-an-old-disk-forks.md`.
+/// They stall if a final block was on their disks alone: see `journal/bugs/kb1-simplex-validator-with-an-old-disk-forks.md`.
 #[test]
 fn validators_that_have_all_lost_their_disks_found_no_second_chain() -> Result<()> {
     let mut network = start_all(5, "--founders 2")?;
@@ -211,6 +211,30 @@ fn validators_that_have_all_lost_their_disks_found_no_second_chain() -> Result<(
         ensure!(is_running(&network, index), "node {index} has ended");
     }
     Ok(())
+}
+
+/// A member takes a block from a follower only after 2 s, so the chain is stopped while it is short.
+#[test]
+fn validators_that_have_all_lost_their_disks_go_on_from_their_followers_blocks() -> Result<()> {
+    let mut network = start_all(5, "--founders 2")?;
+    network.wait("a few blocks", |logs| logs[1].executed.len() >= 3)?;
+    network.kill(0);
+    // Validator 1 has stored every block that can be final, and the followers may yet hear of another.
+    let counts = |logs: &[Log]| Vec::from_iter(logs[1..].iter().map(|log| log.executed.len()));
+    let kept = loop {
+        network.wait("the followers", |logs| counts(logs).windows(2).all(|it| it[0] == it[1]))?;
+        let before = counts(&network.logs());
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        if counts(&network.logs()) == before {
+            break before[0];
+        }
+    };
+    network.kill(1);
+    // Validator 0 alone may have known of one more final block.
+    network.logs()[0].executed.truncate(kept);
+    (0..2).try_for_each(|index| std::fs::remove_dir_all(network.home(index)))?;
+    (0..2).try_for_each(|index| network.start(index, &[]))?;
+    advance(&network, &[0, 1, 2, 3, 4], 10)
 }
 
 #[test]
