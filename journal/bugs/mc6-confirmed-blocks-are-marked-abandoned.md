@@ -8,8 +8,9 @@
 
 **Fix.** Below the log's first confirmation, the height up to which blocks were released stands in. A full room is among the status's `file_errors`.
 
-**Test.** `a_start_that_disowns_blocks_abandons_only_*` in `crates/rhizome-node/tests/formats.rs`. The status has no test.
+**Test.** `a_start_that_disowns_blocks_abandons_only_*` in `crates/rhizome-node/tests/formats.rs`. `a_producer_whose_abandoned_blocks_fill_their_room_*` in `crates/rhizome-node/src/runtime/writer.rs` checks the status.
 
 **Cost.** None.
 
-**Still open (MD3).** A repeated `PUT` of an old block logs a confirmation there, and 0.3.0 kept no such height. Those blocks are still marked, and the status says so. Trusting the height further could lose an unconfirmed block after a cured leap. This has no expected failure.
+**Still open (MD3).** A repeated `PUT` of an old block logs a confirmation there, and 0.3.0 kept no such height. Those blocks are still marked, and the status says so. Trusting the height further could lose an unconfirmed block after a cured leap.
+`a_repeated_put_of_an_old_block_gets_no_released_block_abandoned` is expected to fail. For 0.3.0 no fix is possible, since its directory does not say which blocks were confirmed.

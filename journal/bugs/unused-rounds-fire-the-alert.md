@@ -13,3 +13,8 @@ Our first guess was to go by the next header's `previous`. The test showed that 
 **Test.** `unused_rounds_are_gaps_for_clients_and_only_missed_blocks_count_for_the_alert`.
 
 **Cost.** Among several producers the alert is silent for a hole below a block that was on disk at the start, and for a disowned block, which neighbours do not list. A window that passes faster than inventories come, about once a second, still fires it.
+
+**Why that stays (B35).** Among several producers no record says whether a hole had a block, so the alert can only go by neighbours' lists, and after a restart they have pruned the oldest holes.
+Counting those holes fires the alert at every restart of a chain with rounds. A cure needs a signed record of skips among several producers, which is a change of the wire, and none was built.
+Clients are not misled: each such height is a `gap`, and counts in `rhizome_gaps_total`. There is no expected failure.
+The Python client's `missed` for [heights whose events the log has forgotten](u22-python-skips-heights.md) has no cure. Its node no longer knows which of them were skipped, and `missed` is the safe side.

@@ -193,12 +193,18 @@ async fn blocks_of_formats_1_to_4_are_served_by_hash_to_a_node_with_an_empty_dis
     tokio::time::timeout(Duration::from_secs(60), all).await.unwrap();
 }
 
-/// Old logs have no confirmations.
-#[tokio::test]
-async fn a_start_that_disowns_blocks_abandons_only_those_that_the_old_release_had_not_released() {
+/// The heights that are marked by a start that disowns all blocks of an old release, which had released those up to 4.
+/// Its log has no confirmations, but for those of the blocks that were `put_again` since the upgrade.
+async fn abandoned_by_a_disowning_start(put_again: &[u64]) -> BTreeSet<u64> {
     let dir = tempfile::tempdir().unwrap();
     let [mut config, _] = lay_out("7", dir.path());
-    with_store(&config, |store, _| store.remember_released(4).unwrap());
+    with_store(&config, |store, _| {
+        store.remember_released(4).unwrap();
+        for &height in put_again {
+            let name = store.ledger().own(height).unwrap().name();
+            store.record(|changes| changes.confirmed(name)).unwrap();
+        }
+    });
     let mut members = Vec::from_iter(config.roster.public_members().cloned());
     members.iter_mut().filter(|it| it.producer).for_each(|it| it.first_height = Some(100));
     config.roster = Roster::new("old", 1500, 16 << 20, Schedule::Any, members).unwrap().into();
@@ -208,5 +214,18 @@ async fn a_start_that_disowns_blocks_abandons_only_those_that_the_old_release_ha
     let marks = names.filter_map(|name| {
         name.to_str()?.strip_suffix(".abandoned")?.split_once('-')?.0.parse().ok()
     });
-    assert_eq!(BTreeSet::<u64>::from_iter(marks), [5, 6].into());
+    marks.collect()
+}
+
+#[tokio::test]
+async fn a_start_that_disowns_blocks_abandons_only_those_that_the_old_release_had_not_released() {
+    assert_eq!(abandoned_by_a_disowning_start(&[]).await, [5, 6].into());
+}
+
+/// Open: see `journal/bugs/mc6-confirmed-blocks-are-marked-abandoned.md`.
+#[tokio::test]
+#[should_panic(expected = "a released block is marked")]
+async fn a_repeated_put_of_an_old_block_gets_no_released_block_abandoned() {
+    let marks = abandoned_by_a_disowning_start(&[3]).await;
+    assert!(!marks.contains(&4), "a released block is marked: {marks:?}");
 }

@@ -74,6 +74,16 @@ fn a_hidden_member_echoes_its_sentry_from_anywhere_and_no_stranger_who_names_it(
     }
 }
 
+/// Open: see `journal/bugs/b75-repeated-pass-finds-a-hidden-member.md`.
+#[test]
+#[should_panic(expected = "the eavesdropper gets an echo")]
+fn a_hidden_member_echoes_no_probe_that_an_eavesdropper_repeats() {
+    let (mut hidden, mut sentry) = (start(HIDDEN, &[SENTRY]), start(SENTRY, &[HIDDEN]));
+    let probe = true_probe(&mut sentry, HIDDEN);
+    assert_eq!(replies(&mut hidden, SENTRY, &probe).len(), 1);
+    assert!(replies(&mut hidden, STRANGER, &probe).is_empty(), "the eavesdropper gets an echo");
+}
+
 #[test]
 fn a_hidden_member_sends_no_cookie_to_a_stranger_who_names_its_sentry() {
     let (mut hidden, network) = (start(HIDDEN, &[SENTRY]), roster().network_id());
