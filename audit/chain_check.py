@@ -16,7 +16,6 @@ from pathlib import Path
 import office_check
 from office_check import Findings, Line, Record
 from office_plans import FOLLOWER, HIDDEN, NODES, PINS
-from testbed import DELAY_MS
 
 # A block is set aside at the age of 3 minutes. By this age its producer must have gone on.
 ASIDE_S = 210
@@ -88,22 +87,9 @@ def votes_once(record: Record) -> Findings:
         yield None if times == 1 else f"node {node} got {name} {times} times"
 
 
-def follows_a_restart(record: Record, send: Line, node: int) -> bool:
-    """Whether it was sent within a round trip of the addressee's restart, plus an eighth of the wait for that process's first answer."""
-    def delay_ms(a: int, b: int) -> int:
-        pinned, other = (a, b) if a in PINS else (b, a)
-        return max((DELAY_MS[pinned % 4][pin % 4] + delay_ms(pin, other) for pin in PINS.get(pinned, ())), default=DELAY_MS[a % 4][b % 4])
-
-    start = max(life.began for life in record.lives[node] if life.began < send["began"])
-    up = min(line["t"] for line in record.lines["reading"] if line["node"] == node and line["t"] > start)
-    heard = min((line["t"] for line in record.lines["message"] if (line["node"], line["sender"]) == (node, send["node"]) and line["t"] > up), default=up)
-    return send["began"] < up + 2e-3 * delay_ms(send["node"], node) + min(heard - up, 10) / 8
-
-
 def votes_arrive(record: Record) -> Findings:
     for send, node, is_clear, took in owed_messages(record):
-        is_fine = took < math.inf or not is_clear and follows_a_restart(record, send, node)
-        yield None if is_fine else f"{record.where(send)}: {send['size']} bytes never reached {node}, {'on a clear way' if is_clear else 'after an outage'}"
+        yield None if took < math.inf else f"{record.where(send)}: {send['size']} bytes never reached {node}, {'on a clear way' if is_clear else 'after an outage'}"
 
 
 def votes_refused(record: Record) -> Findings:

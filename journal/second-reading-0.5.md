@@ -1,7 +1,7 @@
 # Second reading of the tests that changed for 0.5
 
 A model that wrote none of these changes compared the tests with `77238ca7`, and then went through the easings that stood in 0.4.0. All verdicts are model-labelled.
-They come from reading, unless a row names a run. No second reader has seen the tests that this reading added or tightened.
+They come from reading, unless a row names a run. Another model [went on from it](#the-reading-that-followed), and read its edits too.
 
 It left three open bugs: [B127](bugs/b127-burst-prunes-what-an-empty-node-lacks.md), which gives gaps, [B19](bugs/b19-ready-outlasts-a-cut.md), and [a false `unconfirmed`](bugs/appeal-calls-unsigned-bytes-signed.md).
 
@@ -67,7 +67,7 @@ Each real run was played once, with a debug build on busy cores.
 | B150 | 6 s of grace after a heal. | **Stands**, with [an expected failure](bugs/k13-checker-passes-breaches.md) | |
 | B152 | `lost_disks.rs` stopped at 15 faults. | **Restored** | It goes up to 20 beside the producer's own. |
 
-**Not reached:** B124 (the baseline, which still lists two runs as breaking `neighbours`), B125 (the profiles' aims), B134 (the simulator's costs), B142 (`deadline` under faults),
+**Left to the next reading:** B124 (the baseline, which still lists two runs as breaking `neighbours`), B125 (the profiles' aims), B134 (the simulator's costs), B142 (`deadline` under faults),
 B143 to B148 (limits that the documents gained), and the rest of B152 (three bounds, and five kinds of attacker).
 
 ## Other runs
@@ -82,3 +82,65 @@ Three more programmes were played once each to check the audit's changed clients
 | | *by_hash_at_once* | Two fetches just after a heal got 503 after 5 s. That check failed for 0.4.0 too. Untraced. |
 
 `hosted` was played a second time with the same seed, at a load of 103 and with no compiler on its cores, and held. That points to a lack of CPU, and does not prove it.
+
+## The reading that followed
+
+This reader too wrote none of what it read. Its verdicts are model-labelled, its runs are simulated unless a row says otherwise, and nobody has read the tests that it added.
+It found [one new bug](bugs/losers-header-outlasts-lost-copies.md), and a new case of [K9](bugs/k09-more-than-twelve-peers.md).
+
+### The remaining easings
+
+| Id | Verdict | Reason |
+|---|---|---|
+| B120 | **Restored** | The test plays seeds 22 to 120 again. |
+| B122 | **Restored; an open bug** | A second expected failure gives the producer the word, and so shows the old breach again: the block spreads, and gets no 201. |
+| B124 | Tightened; **still weaker** | Both runs hold `neighbours` now, and the baseline no longer excuses them. Its figures stay 2.2 % (p50) and 2.6 % (p99) above those before `7dfe5073`, and 4.8 % in bytes beside a hostile producer. That is untraced, breaks no promise, and has no expected failure. |
+| B125 | No easing; [an open bug](bugs/b115-profiles-miss-their-aims.md) | No test ever held the files to their aims, and each takes 6 to 8 minutes. Played once, `fast-leader` and `many-proposers` met theirs, and `big-block` took 712 ms for 700. A new test demands all blocks of 32 MiB among eight nodes on one core. That run breaks `stable`, which the test does not ask for: its two calls are never told to wait. |
+| B134 | **Restored; an open bug** | A seventh of a core at the new costs equals a sixth at the old. It breaks `on-time` at 1,552 ms, and is an expected failure. |
+| B138 | The checks stand; tests added | Each hole has a test that demands the 201, and passes: `witnesses_that_all_lose_their_disks_in_turn_*` and `a_producer_that_is_a_quorum_and_has_restarted_*`. |
+| B140 | **Restored** | The audit's `votes_arrive` excuses no restart, and #144 is recorded as broken. The audit was not played again. The lab's rule was never stricter. |
+| B142 | No easing; the hole stands | `deadline` was new, and took nothing from another check. Under faults and outside the envelope, only `arrives`, `stable` and single tests bound a delivery. |
+| B143 | [An open bug](bugs/fast-sparse-chain-gives-needless-gaps.md#what-is-left) | Lost proofs now have an expected failure, as skips across a restart had. The 1,024 later skips have none. |
+| B144 | [An open bug](bugs/b19-ready-outlasts-a-cut.md) | An aimed cut leaves a node among drawn seats ready after 5 s. That is now an expected failure. |
+| B145 | Outdated | [Such blocks are kept](bugs/b7-other-producers-push-out-a-block.md). The 3 minutes are a cost. |
+| B146 | As B140 and B129 | |
+| B147 | Open bugs, or outdated | Policers, the fast line and the partition have expected failures. The starved node has plain tests. The slow node and the slower catch-up were not checked. |
+| B148 | The promise is kept | Both answers are 503, and "not ready" is true of a node that lacks the block. The 503 that never ends is [B59](bugs/b59-ask-again-for-ever.md), which now has an expected failure. |
+| B150 | **Stands; an open bug** | The grace is still in the checker. Besides the planted breach, a run now shows it as an expected failure, at 2,012 ms. |
+| B152, the bounds | Outdated | Padding must stop at 30 and 150 Mbit/s too, the liars also begin at the start, and an outage has the bound of 3.0 again. |
+| B152, the attackers | **Restored**, but for one; **an open bug** | `header-flooder`, `runaway` and `pecker` are in the long test, and hold. The `spammer` gives a thirteenth peer. The `herald` held once, and stays out for its eight minutes. |
+
+### Tests that had no second reader
+
+It read every assertion, wait and seed that a commit since `970251a5` removed from a folder of tests, and followed up these.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `they_recover_from_it_on_other_seeds_too` (B79) | Stricter | Seed 10 broke `recovers` in 0.4.0 too: a block took 1,526 ms, and now 1,705. No plain test holds seeds 2 to 8. |
+| The `framer`'s 16 seeds, and `nor_do_hostile_nodes_around_a_victim` (K9) | Stricter | Both lost an excuse. |
+| `a_follower_denies_no_old_block_*`, which drops queries | **Was weaker; restored** | The old scene is played again. A dense chain must give the block. A sparse one does not, which is [MB8's rest](bugs/mb8-follower-lacks-older-refused-blocks.md). |
+| The votes' `net.rs` | As strict | Only a node with a narrow line may skip the check for spinning, and no older test has one. |
+| `a_name_whose_block_is_out_of_reach_*` | **Was weaker; restored; an open bug** | `69ec09cb` took out the demand that the block comes after the heal. It still does not come. |
+| `a_member_without_an_epoch_counts_*`, `they_get_no_409_while_an_emptied_*` | **Was weaker; restored** | A sparse chain had replaced the dense one. Both are played. |
+| `nor_is_one_after_which_the_oldest_*` | Wrong to forbid `busy`; **was weaker; restored** | A producer may make its client wait. The window of 16 has a test again. |
+| `a_slip_that_is_undone_*`, `of_three_equals_a_copy_*` | The tests were wrong | The harness allows leaps, and the first 201 needs two copies. |
+| `hub.toml`, the streams among judges, the wide mixes, the keepers' seats | Stricter | |
+| The first reader's edits | As strict or stricter | `retaining(3)` follows from the 5.1 s. B114's test excuses one slow save of two, as it says. |
+
+### The arguments that no fix is possible
+
+Each bug's file has its verdict. Those of B52, B67, B77, K9, CO10 and a device's image hold. Those of B12, B19, B24, B76, G6 and G7 leave a fix untried, for the whole bug or a part.
+B2, B4, B9, B11, B12, B67, B76 and B77 now have expected failures. KA2, KA3 and CO4 had theirs.
+
+### Tests that fail now and then
+
+The real tests ran in debug builds, at a load of 90 to 180 on 32 cores.
+
+| Id | Verdict |
+|---|---|
+| B153, B154 | Not cured. A run is the same each time, so they fail only when a change reshuffles it. Their causes are the open bugs N4, N5, C21 and K9. |
+| B155 | Not cured. CI gives the devnet's profiles cores of their own, and the audit's programmes need a quiet machine. |
+| B156 | By design, and the same on each run of one commit. |
+| B157 | Not cured: a frozen node must not deny a block, and a second try would ease the test. It passed 15 of 15 runs. |
+| B158 | Cured: ports are reserved, and `syncs` waits for its nodes to stop. It passed 15 of 15 runs. |
+| B159 | Each commit names a cause in its test, and removes it. `a_cancelled_block_leaves_*` and `a_block_that_nobody_offers_*` passed 15 of 15 runs, and `a_node_with_no_file_left_*` 10 of 10. The others were not run. |

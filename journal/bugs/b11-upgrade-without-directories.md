@@ -18,3 +18,5 @@
   Only an input from outside tells the two apart, and a closed `genesis` line is that input. If every holder's directory is gone, the bytes exist nowhere.
 - *A roll-back.* An earlier release would ignore the records and files by which this one has promised not to sign or vouch at some heights. It could then break those promises, and it cannot be changed any more.
   So the directory must shut it out. An empty directory at least counts as a lost disk, which the witnesses allow for.
+
+`a_quorum_that_starts_without_its_directories_forgets_no_confirmed_block` in `crates/rhizome-lab/tests/control_plane/foundings.rs` is expected to fail.

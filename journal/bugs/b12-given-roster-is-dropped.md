@@ -1,6 +1,6 @@
 # B12. A roster that was put is dropped after a lost disk or an edit of the roster file
 
-**Status:** open, and no fix is possible in the node. **Found by:** the project.
+**Status:** open. No fix is possible in the node for a lost disk. **Found by:** the project.
 
 **How it shows.** `PUT /v1/roster` gets 200. After a lost disk, or once any value in the roster file changes, the node goes by the file.
 
@@ -14,4 +14,6 @@
 
 **What was fixed.** One damaged copy [no longer loses it](b57-bad-sector-needs-an-operator.md).
 
-**Test.** `a_roster_that_was_put_outranks_the_file_until_that_is_edited` in `crates/rhizome/tests/processes/roster_api.rs` checks the documented rule. An expected failure would contradict it.
+**Test.** `a_roster_that_was_put_outranks_the_file_until_that_is_edited` in `crates/rhizome/tests/processes/roster_api.rs` checks the documented rule. `a_roster_that_was_put_outlasts_a_lost_disk` beside it is expected to fail.
+
+**Second reading** (model-labelled, by reading). The argument holds for a lost disk, but not for an edit. The two operators give the same input only because there is no other: while a put roster is in force, an edit could need consent, as disowning does. That is untried.

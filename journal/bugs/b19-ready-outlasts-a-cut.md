@@ -9,5 +9,8 @@
 **Fix.** None was tried. No node sees a cut at once, unless each confirmation waits for every node's word to expire. A shorter time is possible: it takes more polls, and fewer lost ones would make a sound node unready.
 
 **Test.** `nor_are_they_after_2_s` in `crates/rhizome-lab/tests/control_plane/readiness.rs` is expected to fail. The test before it holds the node to 5 s, and so does the lab's `up-to-date`.
+`a_node_that_is_cut_off_together_with_its_lookouts_*` in `worst_cases/lookouts.rs` beside it shows drawn seats going beyond those, and is expected to fail too.
 
 **Cost.** None.
+
+**Second reading** (model-labelled, by reading). The argument holds only for an answer from memory. A request for "ready" could poll the witnesses afresh, as a 404 does, which would meet the 2 s and send nothing unasked. That is untried.

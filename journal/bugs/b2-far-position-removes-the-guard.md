@@ -14,3 +14,5 @@
 
 **Still open.** Where positions are given, a host's wrong position stands until a restart. It names only itself, so the node prunes only if the host goes on from there, or producers with over a third of the stake fill the heights below it.
 No rule can cure that: the same calls and blocks are a true leap to a new epoch. Nor can a lower position take the higher back, since hosts may name heights in any order.
+
+`hosts_that_go_on_from_a_wrong_position_lose_no_confirmed_block` in `crates/rhizome-lab/tests/control_plane/watermark.rs` is expected to fail.

@@ -14,3 +14,5 @@ It must sign that height in the first, or no lost disk could ever be replaced. T
 **Test.** `a_word_that_is_too_low_is_void_once_a_witness_shows_a_higher_block` in `crates/rhizome-lab/tests/control_plane/starts.rs`. `a_word_that_is_too_low_frees_no_unconfirmed_height` beside it is expected to fail.
 
 **Cost.** None.
+
+**Second reading** (model-labelled, by reading). The argument holds for the word and for a refounding, but not for a signer's old record beside a lost disk. That node sees a later claim of its key, and signs only because a signer's heights need no word: asking for one there, or keeping the claim in the signer's record, is untried.

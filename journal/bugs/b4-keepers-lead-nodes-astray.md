@@ -14,3 +14,5 @@
 
 **Still open.** Two or more producers with over a third of the producers' stake can still do it. That is beyond the share of hostile producers that the promises allow.
 A node without a host has only their word. A higher threshold would let as many fewer [stop it](e01-relays-stall-without-keepers.md) by merely being down.
+
+`two_producers_of_five_cannot_erase_a_relay_either` in `crates/rhizome-lab/tests/control_plane/hostless.rs` is expected to fail.

@@ -11,3 +11,5 @@ So the block must begin with those bytes, and only the client can say how they g
 The node could sync the signed bytes and hand them back. That would help only a client that can finish a block from its bytes alone, and such a client can keep them itself.
 
 **Test.** `after_a_hang_up_the_height_takes_only_a_block_that_begins_alike` in `crates/rhizome/tests/processes/streaming.rs`. `a_client_that_has_lost_the_bytes_of_a_broken_stream_fills_its_height` in `crates/rhizome-mesh/tests/mesh/streams/limits.rs` is expected to fail.
+
+**Second reading** (model-labelled, by reading). The argument holds. Any other block at that height is a second signature, and the node cannot know that nobody has kept the first.

@@ -1,6 +1,6 @@
 # B76. After a double signature, a plain `GET` goes on giving the loser
 
-**Status:** open, and no fix is possible within the promises. **Found by:** the project.
+**Status:** open. No fix is possible for the deliveries. **Found by:** the project.
 
 **How it shows.** A producer signs two blocks. Nodes deliver different ones, and a `GET` without a hash gives each node's own, also once the other is confirmed.
 
@@ -15,4 +15,6 @@
 
 What a node can do is tell its client, and it now does so [after an absence](g10-returning-follower-is-told-of-no-dispute.md) and [after a pruning](b33-dispute-at-a-pruned-height.md) too. A `GET` with `?hash=` gives the chosen block.
 
-**Test.** The `equivocator` attack checks one delivery, the dispute and the fetch by hash. There is no expected failure, since it would contradict that check.
+**Test.** The `equivocator` attack checks one delivery, the dispute and the fetch by hash. `a_request_without_a_hash_gets_the_same_bytes_everywhere_or_none` in `crates/rhizome/tests/processes/by_hash.rs` is expected to fail.
+
+**Second reading** (model-labelled, by reading). The argument holds for deliveries, but misses a third answer. A node that has evidence for the height could refuse a plain `GET`, which contradicts no event; clients that go by height would then have to give the hash. That is untried.

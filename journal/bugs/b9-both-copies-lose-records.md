@@ -12,4 +12,4 @@
 The block's file cannot stand in either: it is synced before its record, so it also exists if the block was never delivered. The node must then risk either a repeat or an omission.
 It repeats, and refuses every earlier cursor, so that no client goes on unawares.
 
-**Test.** `a_record_lost_from_both_copies_voids_all_cursors_and_spares_the_other_records` in `crates/rhizome-store/src/tests/damage.rs` checks that.
+**Test.** `a_record_lost_from_both_copies_voids_all_cursors_and_spares_the_other_records` in `crates/rhizome-store/src/tests/damage.rs` checks that. `a_delivery_outlasts_damage_to_both_copies_of_its_record` beside it is expected to fail.

@@ -9,3 +9,5 @@
 **Fix.** The reason now names this cause, and the way out: a refounding. To found unaided is not possible. A chain whose witnesses are being replaced by newcomers with all the stake shows those newcomers just the same roster and answers, and a founding there would confirm heights twice.
 
 **Test.** `members_without_stake_that_name_another_epoch_stop_no_founding` in `crates/rhizome-lab/tests/control_plane/foundings.rs` is expected to fail.
+
+**Second reading** (model-labelled, by reading). The argument holds. The newcomers' roster, disks and answers are alike in both histories, and only an input from outside can part them, as a refounding does.

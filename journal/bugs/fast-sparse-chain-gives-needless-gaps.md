@@ -68,4 +68,4 @@ No rule that goes by these answers can pass h in silence there, and also withsta
 
 A has the same disk and gets the same answers in both. The second needs a `gap`, so the first gets one. If A is alone in V, the second history has no liar, and the limit is absolute.
 Otherwise the threshold is a choice between needless gaps and the weight of the liars that can hide a block. It stays at half.
-`a_node_that_has_lost_its_proofs_*` plays the first history, and `a_lying_minority_hides_*` the second.
+`a_node_that_has_lost_its_proofs_*` plays the first history, and `a_lying_minority_hides_*` the second. `one_witness_that_keeps_its_proofs_is_enough` is expected to fail.

@@ -12,3 +12,5 @@
 Blocks that this witness confirms alone can be at any nodes, so no list of sources is enough.
 
 **Test.** `a_witness_that_is_a_quorum_returns_from_an_empty_disk_after_a_handover` in `crates/rhizome-lab/tests/control_plane/heavy_witnesses.rs` is expected to fail.
+
+**Second reading** (model-labelled, by reading). "No list is enough" is not shown. A witness that waits for every member misses a block only if no member has it any longer, and a refounding does no better then. That would cure the run above, and is untried.

@@ -10,3 +10,5 @@
 A quorum's record of each signature would mend it. That adds a round trip to each block, and a producer without a quorum could send nothing to its own side, as the guarantees say it does. A remote signer mends it too.
 
 **Test.** `an_image_of_a_running_producer_signs_no_unconfirmed_height_again` in `crates/rhizome-lab/tests/control_plane/starts.rs` is expected to fail.
+
+**Second reading** (model-labelled, by reading). The argument holds for an image of the whole device. A copy of the files has other inodes and birth times, so a claim that recorded those could expose `cp`, `tar` and `rsync`. That is untried, and would also stop a directory that was only moved.

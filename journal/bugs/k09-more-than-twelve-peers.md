@@ -66,3 +66,10 @@ Of 50 other runs with polluters, among 18, 24 and 40 nodes, 49 have the same fig
 Nodes that lack a forged block, and keep passing parts of it to each other, claim no waiver until that ends or a host asks.
 
 **What remains.** Draw 402029, whose producers lose 88 % of their packets for 24 s, still gives a producer 13 or 14 peers on 3 of 11 seeds. We did not trace those runs. `a_stalled_block_has_twelve_peers_too` expects that.
+
+## Second reading
+
+Model-labelled. The argument holds for a member whose earlier peers are gone: any number of places that holders keep free can be used up. It does not show that the runs which still break needed their thirteenth peer, and all four that were traced did not.
+
+The `spammer`'s long run had been left out for its cost. Simulated, it gives node 3 a thirteenth peer for block 56, so `nor_does_a_spammer` in `long_attacks.rs` is expected to fail. We did not trace it.
+The two runs that the stored baseline listed as breaking `neighbours` now hold, and it no longer excuses them.

@@ -31,6 +31,6 @@
 **Still open.** `on-time` has the 6 s of grace of `recovers` after a line returns to the envelope, and the promise has none. The checker now judges each run without the grace too, and
 the report warns of a breach that only the grace excuses. But the run still passes, so `a_block_that_is_published_on_healed_lines_is_owed_on_time_at_once` is expected to fail.
 Without the grace, [known](n05-block-after-a-change-of-lines-is-late.md) [bugs](k07-backlog-after-a-pause-is-late.md) would fail a fault test that passes: simulated, the first run of
-`blocks_that_were_signed_during_an_outage_go_down_the_trees_afterwards` then has a p99 of 1,997 ms. Delete `excuse_aftermath` once those are fixed.
+`blocks_that_were_signed_during_an_outage_go_down_the_trees_afterwards` then has a p99 of 2,012 ms, and `the_blocks_after_an_outage_are_on_time_without_any_grace` beside it is expected to fail. Delete `excuse_aftermath` once those are fixed.
 
 What a block costs a CPU is taken from the run itself, up to the footprint's 500 ms. A block that most nodes lack when a run with a standing limit on cores ends is not judged by `stable`. And waste below that figure still passes `stable`; a simulated node needs about 180 ms.

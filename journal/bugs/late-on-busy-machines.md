@@ -23,7 +23,7 @@ On a seventh, four seeds have 1,532 to 1,592, and on an eighth 1,762 to 1,827. A
 With the ledger, seed 14 took 1,554 ms on a sixth of a core: a starved node convicted two honest parents for lateness. A relay whose timers were over 60 ms late in a block
 now charges no sender for being late with it. Seeds 1 to 17 take 1,285 to 1,418 ms.
 
-**Test.** In `crates/rhizome-lab/tests/simulator/limits.rs`, `nodes_that_share_their_cores_are_on_time` gives each node a sixth, and passes. `nodes_with_an_eighth_of_a_core_each_are_on_time` is expected to fail.
+**Test.** In `crates/rhizome-lab/tests/simulator/limits.rs`, `nodes_that_share_their_cores_are_on_time` gives each node a sixth, and passes. `nodes_with_a_seventh_of_a_core_each_are_on_time` is as hard as that test was before the refit. It is expected to fail, as is the one with an eighth.
 
 After a partition, [catching up takes the cores](../starved-catch-up.md) that live blocks need. That is partly cured, and has a test that is expected to fail.
 

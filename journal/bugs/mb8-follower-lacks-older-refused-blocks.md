@@ -15,4 +15,5 @@ It begins once the pins have come to offer none of those heights for 3 s, so a p
 
 **Still open.** Each such block takes a search of the whole mesh, and those are rationed. Behind a pin that refused all of 110 blocks, at up to ten a second, a follower still lacked 41 after 45 s, and was not ready (real, one run).
 `a_follower_keeps_up_with_a_fast_chain_*` shows it, and is expected to fail.
-By reading, two more cases stay limited to the newest 64, and have no test: blocks that the pins have pruned, and older runs of a chain that skips heights, for which a poll's answer has no room.
+Two more cases stay limited to the newest 64. One is the older runs of a chain that skips heights, for which a poll's answer has no room: `so_it_does_on_a_chain_that_skips_heights` in `polls.rs` is expected to fail.
+The other is blocks that the pins have pruned. That is from reading, and has no test.

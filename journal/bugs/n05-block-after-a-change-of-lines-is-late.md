@@ -17,10 +17,10 @@ times too fast. After a slow time, paths stay marked as narrow. The audit's case
 
 **Cost.** A burst of loss can cut a fast uplink for a moment. At 1,000 Mbit/s with bursts of 80 % the median delivery went from 535 to 606 ms, and the p99 from 939 to 971, on four seeds.
 
-**Still open.** The block after a sudden fall can still take 1.6 s. A ceiling at the lower rate avoids the fall. The blocks after a heal were not looked at, and no test plays them:
+**Still open.** The block after a sudden fall can still take 1.6 s. A ceiling at the lower rate avoids the fall. The blocks after a heal were not traced, and have an expected failure:
 [the checker](k13-checker-passes-breaches.md) still gives 6 s of grace after a heal. Not judging the downlink while senders are congested gained only 30 ms.
 
-Since the epochs, the fall to 200 Mbit/s is on time on seeds 22 to 120, at up to 1,489 ms in those that were read. Nothing was fixed, so that is chance. The second test has lost its expected failure, and plays 19 of those seeds.
+Since the epochs, the fall to 200 Mbit/s is on time on seeds 22 to 120, at up to 1,489 ms in those that were read. Nothing was fixed, so that is chance. The second test has lost its expected failure, and plays them all.
 At `54551e2d` seed 13 took 1,539 ms, because receivers cut their downlinks to 105 Mbit/s for what the senders' uplinks had dropped. Drops with no queue, under a load that does not fill the limit,
 now leave a downlink its best throughput of the last 3 s, up to 200 Mbit/s. Seeds 1 to 17 take 1,035 to 1,426 ms, and the first test has lost its expected failure too.
 That rule was not measured apart from the others of [shares](../shares.md), and the slack is only 74 ms. On six builds with it, seed 13 took 1,397 to 1,441 ms.

@@ -21,4 +21,5 @@ On real processes the audit's `walled` had 56 blocks of 56 confirmed, and 0 of 4
 **Cost.** A node that lacks its quorum for 1.5 s sends each request to a silent member twice, until that member answers. The first wait that needs a detour takes those 1.5 s. No format has changed.
 
 **Still open.** A member that has no neighbour in common with the asker stays out of reach. That gets likelier as a mesh grows. Simulated, a producer confirms with 14 of 24 members behind closed NATs, and not with 48 of 64. Since [the epochs](../epochs.md) it does not even sign there, for it cannot reach a quorum in office.
-`a_producer_confirms_although_many_witnesses_*` is expected to fail. Forward the members' ports, or list `witnesses` that can be reached.
+With the operator's word it signs, and every node that has a link gets the block, but there is no 201. In that run two of the 48 had found no link after 30 s.
+`a_producer_confirms_although_many_witnesses_*` and `so_it_does_once_it_has_the_word` are expected to fail. Forward the members' ports, or list `witnesses` that can be reached.

@@ -239,3 +239,17 @@ fn a_block_beyond_the_horizon_during_a_handover_is_confirmed_afterwards() {
     net.tell(0..5, 31);
     assert!(!net.confirm(0, 31).is_ruled_out, "a 409 at an undisputed height");
 }
+
+/// The checker's `could_take_office` owes no 201 here.
+#[test]
+fn witnesses_that_all_lose_their_disks_in_turn_within_a_minute_go_on_confirming() {
+    let mut net = running(5, staked(5, 1..5));
+    confirm_all(&mut net, [1]);
+    for node in 1..5 {
+        net.wipe(node);
+        net.start(node);
+        net.run(10_000);
+    }
+    confirm_all(&mut net, [2]);
+    assert!((1..5).all(|node| net.get(node, 1) == "200"));
+}

@@ -183,6 +183,19 @@ fn witnesses_that_were_rolled_back_with_empty_disks_do_not_pass_for_sound() {
     assert!(all_get_ready(&mut net));
 }
 
+/// Open: see `journal/bugs/b11-upgrade-without-directories.md`. The roster has no `genesis` line.
+#[test]
+#[should_panic(expected = "the confirmed block is denied")]
+fn a_quorum_that_starts_without_its_directories_forgets_no_confirmed_block() {
+    let mut net = running(4, staked(4, 0..4));
+    confirm_all(&mut net, [1]);
+    net.stop(0);
+    (1..4).for_each(|node| net.wipe(node));
+    (1..4).for_each(|node| net.start(node));
+    net.run(30_000);
+    assert_ne!(net.request(1, 1), "404", "the confirmed block is denied");
+}
+
 #[test]
 fn an_emptied_witness_returns_while_the_witnesses_of_the_first_term_are_down() {
     let mut all = members(15, 3);

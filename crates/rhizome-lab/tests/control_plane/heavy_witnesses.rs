@@ -163,3 +163,14 @@ fn a_witness_that_is_a_quorum_returns_from_an_empty_disk_after_a_handover() {
     assert!(net.mesh(3).post().is_in_office(), "it never takes office again");
     assert_eq!(put(&mut net, 0, 2), Ok(()));
 }
+
+/// The checker's `may_have_rivals` owes no 201 here.
+#[test]
+fn a_producer_that_is_a_quorum_and_has_restarted_confirms_without_most_others() {
+    let mut net = running(&[70, 6, 6, 6, 6, 6], &[0]);
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.start(0);
+    net.run(15_000);
+    (3..6).for_each(|node| net.stop(node));
+    assert_eq!(put(&mut net, 0, 2), Ok(()));
+}

@@ -71,6 +71,26 @@ fn a_third_of_the_producers_lead_no_relay_astray_and_do_not_stop_its_pruning() {
     assert!(net.nodes[11].disk.blocks.keys().eq(&honest[honest.len() - 16..]));
 }
 
+/// Open: see `journal/bugs/b4-keepers-lead-nodes-astray.md`.
+#[test]
+#[should_panic(expected = "the confirmed block is pruned")]
+fn two_producers_of_five_cannot_erase_a_relay_either() {
+    let mut net = Net::new(12, roster(members(12, 5), TURNS));
+    net.start_all();
+    net.tell(0..5, 0);
+    chain(&mut net, 1..=20, 200, &range(0..5));
+    assert!(net.confirm(net.owner(20), 20).is_safe());
+    let far =
+        Vec::from_iter((1 << 40..).filter(|&height| matches!(net.owner(height), 3 | 4)).take(200));
+    for height in far {
+        net.tell(3..5, height);
+        net.run(200);
+        net.show(4, 11, &net.dud(net.owner(height), height, 0));
+    }
+    net.run(10_000);
+    assert_eq!(net.get(11, 20), "200", "the confirmed block is pruned");
+}
+
 /// The keepers are drawn by lot, and over half of them must speak.
 #[test]
 fn relays_follow_a_crowd_of_producers_of_which_a_third_is_silent() {

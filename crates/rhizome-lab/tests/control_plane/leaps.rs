@@ -4,7 +4,7 @@ use rhizome_mesh::{Height, Positions, Roster, Schedule};
 
 use crate::chain;
 use crate::epochs::put;
-use crate::net::{Net, TURNS, members, roster};
+use crate::net::{Net, TURNS, bytes, members, roster};
 
 const FAR: u64 = 1 << 40;
 
@@ -205,6 +205,26 @@ fn miss_a_part_of_a_fast_chain(leave: impl Fn(&mut Net), come_back: impl Fn(&mut
     }
     net.run(10_000);
     assert_eq!(net.nodes[5].disk.floor, 368);
+}
+
+#[test]
+fn nor_is_an_absence_with_a_window_of_16_while_the_client_awaits_no_201() {
+    let mut net = at_height_10();
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 16);
+    [0, 2, 3, 4, 5].into_iter().for_each(|node| net.start(node));
+    net.run(15_000);
+    net.stop(5);
+    for height in 11..=400 {
+        while net.publish(0, height, bytes(height, 1000, 0)).is_err_and(|error| error == "Busy") {
+            net.run(5);
+        }
+        net.run(25);
+        if height == 150 {
+            net.start(5);
+        }
+    }
+    net.run(10_000);
+    assert_eq!(net.nodes[5].disk.floor, 384);
 }
 
 #[test]

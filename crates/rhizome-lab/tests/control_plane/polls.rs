@@ -267,6 +267,23 @@ fn a_wiped_node_with_a_long_window_does_not_deny_what_the_others_have_pruned() {
     }
 }
 
+/// Open: see `journal/bugs/b59-ask-again-for-ever.md`.
+#[test]
+#[should_panic(expected = "it says to ask again")]
+fn nor_does_it_put_its_client_off_for_ever() {
+    let mut net = Net::new(5, roster(members(5, 1), TURNS));
+    net.nodes[..4].iter_mut().for_each(|node| node.config.retain_blocks = 8);
+    net.start_all();
+    net.wipe(4);
+    net.run(15_000);
+    chain(&mut net, 1..=60, 300, &[]);
+    net.run(30_000);
+    net.start(4);
+    net.run(120_000);
+    assert!(net.is_ready(4) && net.nodes.iter().all(|node| !node.disk.blocks.contains_key(&3)));
+    assert_ne!(net.request(4, 3), "not_ready", "it says to ask again");
+}
+
 #[test]
 fn a_follower_does_not_deny_a_block_that_its_pin_has_cancelled() {
     let mut net = Net::new(7, roster(members(6, 1), TURNS));
@@ -399,31 +416,50 @@ fn listed_witnesses_are_polled_before_the_first_term_and_across_a_change_of_key(
     }
 }
 
+/// The pin of the follower, node 6, has cancelled the first of 300 blocks, whose heights are `step` apart.
+fn with_a_follower_of_a_long_window(step: u64, loses_queries: bool) -> Net {
+    let roster = roster(members(6, 2), Schedule::Any).with_positions(Positions::Trusted);
+    let mut net = Net::new(7, roster);
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 1000);
+    link(&mut net, 5, 6);
+    (0..6).for_each(|node| net.start(node));
+    net.run(15_000);
+    let name = BlockName { height: Height(step), hash: <Hollow>::hash(&bytes(step, 1000, 0)) };
+    let now = net.now;
+    net.mesh(5).cancel(now, name);
+    chain(&mut net, (1..=300).map(|at| at * step), 20, &[]);
+    for node in net.nodes[5..].iter_mut().filter(|_| loses_queries) {
+        node.filter = Some(Box::new(|frame: &Frame<'_>| !matches!(frame, Frame::Query(_))));
+    }
+    net.start(6);
+    net.run(20_000);
+    assert!(net.is_ready(6));
+    if step > 1 {
+        assert_eq!([4, 6].map(|node| net.request(node, 200 * step + 1)), ["404"; 2]);
+    }
+    net
+}
+
 #[test]
 fn a_follower_denies_no_old_block_of_a_long_window_and_still_denies_skipped_heights() {
     for step in [1, 256] {
-        let roster = roster(members(6, 2), Schedule::Any).with_positions(Positions::Trusted);
-        let mut net = Net::new(7, roster);
-        net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 1000);
-        link(&mut net, 5, 6);
-        (0..6).for_each(|node| net.start(node));
-        net.run(15_000);
-        let name = BlockName { height: Height(step), hash: <Hollow>::hash(&bytes(step, 1000, 0)) };
-        let now = net.now;
-        net.mesh(5).cancel(now, name);
-        chain(&mut net, (1..=300).map(|at| at * step), 20, &[]);
-        // The follower would otherwise get the block by hash.
-        for node in &mut net.nodes[5..] {
-            node.filter = Some(Box::new(|frame: &Frame<'_>| !matches!(frame, Frame::Query(_))));
-        }
-        net.start(6);
-        net.run(20_000);
-        assert!(net.is_ready(6));
-        assert_eq!(net.request(6, step), "not_ready", "in steps of {step}");
-        if step > 1 {
-            assert_eq!([4, 6].map(|node| net.request(node, 200 * step + 1)), ["404"; 2]);
-        }
+        let answer = with_a_follower_of_a_long_window(step, true).request(6, step);
+        assert_eq!(answer, "not_ready", "in steps of {step}");
     }
+}
+
+#[test]
+fn it_fetches_that_block_if_its_queries_arrive() {
+    assert_eq!(with_a_follower_of_a_long_window(1, false).request(6, 1), "200");
+}
+
+/// Open: see `journal/bugs/mb8-follower-lacks-older-refused-blocks.md`. A 404 would still fail this.
+#[test]
+#[should_panic(expected = "it never seeks the block")]
+fn so_it_does_on_a_chain_that_skips_heights() {
+    let mut net = with_a_follower_of_a_long_window(256, false);
+    assert_ne!(net.request(6, 256), "404");
+    assert!(net.run_until(60_000, |net| net.get(6, 256) == "200"), "it never seeks the block");
 }
 
 #[test]
@@ -1034,14 +1070,20 @@ fn the_only_public_member_is_ready_again_after_most_of_its_pins_have_restarted()
 
 #[test]
 fn a_member_without_an_epoch_counts_the_older_blocks_that_it_has_yet_to_copy() {
+    copy_without_an_epoch(1..=400);
+    copy_without_an_epoch((1..=799).step_by(2));
+}
+
+fn copy_without_an_epoch(heights: impl Iterator<Item = u64> + Clone) {
     let mut net = with_one_public(1000);
-    crate::custody::confirm_all(&mut net, (1..800).step_by(2));
+    crate::custody::confirm_all(&mut net, heights.clone());
     for node in [1, 2] {
         net.wipe(node);
         net.start(node);
-        let lacked = |net: &Net| net.nodes[node].mesh.as_ref().unwrap().older_blocks_lacked();
+        let lacked =
+            |net: &Net| net.nodes[node].mesh.as_ref().expect("a mesh").older_blocks_lacked();
         assert!(net.run_until(60_000, |net| net.is_ready(node) && lacked(net) == 0));
-        assert_eq!(net.undelivered(node, (1..800).step_by(2)), 0, "at node {node}");
+        assert_eq!(net.undelivered(node, heights.clone()), 0, "at node {node}");
     }
 }
 

@@ -62,10 +62,15 @@ fn they_get_no_409_if_they_were_confirmed_in_the_background() {
 
 #[test]
 fn they_get_no_409_while_an_emptied_producer_has_yet_to_hear_their_header() {
+    put_again_at_an_emptied_producer(1);
+    put_again_at_an_emptied_producer(2);
+}
+
+fn put_again_at_an_emptied_producer(step: usize) {
     let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
     net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 600);
     net.start_all();
-    confirm_all(&mut net, (1..1000).step_by(2));
+    confirm_all(&mut net, (1..).step_by(step).take(500));
     let name = name(&net, 0, 101);
     net.wipe(0);
     net.start(0);

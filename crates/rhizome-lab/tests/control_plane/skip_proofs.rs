@@ -259,6 +259,17 @@ fn a_node_that_has_lost_its_proofs_reports_gaps_only_where_it_cannot_ask_again()
     assert_eq!(return_without_proofs(all_forget_but(1)), (44, forgotten));
 }
 
+/// Open: see `journal/bugs/fast-sparse-chain-gives-needless-gaps.md`.
+#[test]
+#[should_panic(expected = "gaps at skipped heights")]
+fn one_witness_that_keeps_its_proofs_is_enough() {
+    let (_, gaps) = return_without_proofs(|net| {
+        net.nodes[1..].iter_mut().for_each(|node| node.disk.skips = Bytes::new());
+        restart(net, 1..7);
+    });
+    assert_eq!(gaps, [], "gaps at skipped heights");
+}
+
 #[test]
 fn witnesses_that_lose_their_disks_in_turn_still_prove_pruned_skips() {
     let (_, gaps) = return_without_proofs(|net| {

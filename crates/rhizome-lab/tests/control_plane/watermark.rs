@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use rhizome_mesh::{Height, Positions, Schedule};
 
 use crate::custody::confirm_all;
-use crate::epochs::staked;
+use crate::epochs::{put, staked};
 use crate::net::{Net, Node, TURNS, bytes, members, roster};
 use crate::{chain, range};
 
@@ -91,6 +91,41 @@ fn restarts_cure_a_wrong_position_that_the_keepers_were_given() {
     net.tell(0..3, 10);
     net.run(6000);
     assert!((0..7).all(|node| net.mesh(node).status().position == Some(Height(10))));
+}
+
+/// Open: see `journal/bugs/b2-far-position-removes-the-guard.md`.
+#[test]
+#[should_panic(expected = "the confirmed block is pruned")]
+fn hosts_that_go_on_from_a_wrong_position_lose_no_confirmed_block() {
+    let mut net = Net::new(7, roster(members(7, 3), TURNS));
+    net.start_all();
+    net.tell(0..7, 0);
+    chain(&mut net, 1..=10, 100, &range(0..7));
+    assert!(net.confirm(net.owner(10), 10).is_safe());
+    let far = 1 << 41;
+    net.tell(0..7, far);
+    chain(&mut net, far..far + 200, 50, &range(0..7));
+    assert_eq!(net.get(6, 10), "200", "the confirmed block is pruned");
+}
+
+/// Open: see `journal/bugs/b67-early-blocks-use-up-heights.md`. The hosts never name height 12.
+#[test]
+#[should_panic(expected = "the height is used up")]
+fn a_removed_producers_early_block_leaves_its_height_to_the_next_owner() {
+    let mut all = members(6, 2);
+    let mut net = Net::new(6, roster(all.clone(), TURNS));
+    net.start_all();
+    net.tell(0..6, 0);
+    chain(&mut net, 1..=10, 100, &range(0..6));
+    assert_eq!(net.owner(12), 1);
+    net.produce(12);
+    net.run(1000);
+    net.stop(1);
+    all.remove(1);
+    net.reload(&roster(all, TURNS).with_positions(Positions::Given));
+    net.run(15_000);
+    assert_eq!(put(&mut net, 0, 11), Ok(()));
+    assert_eq!(put(&mut net, 0, 12), Ok(()), "the height is used up");
 }
 
 /// Every node has the position. The layout is `height * 256 + round`, from `docs/embedding.md`.

@@ -394,11 +394,28 @@ fn members_behind_closed_nats_start_and_confirm_through_neighbours_but_not_as_a_
 #[test]
 #[should_panic(expected = "NotReady(Witnesses")]
 fn a_producer_confirms_although_many_witnesses_behind_closed_nats_share_no_neighbour_with_it() {
+    assert_eq!(put(&mut mostly_behind_closed_nats(), 1, 0), Ok(()));
+}
+
+/// Open, as above. The word takes it past its start.
+#[test]
+#[should_panic(expected = "it reaches no quorum: Unconfirmed")]
+fn so_it_does_once_it_has_the_word() {
+    let mut net = mostly_behind_closed_nats();
+    net.vouch(0, 0);
+    net.run(1000);
+    let result = put(&mut net, 1, 0);
+    // The 16 open members have no room left for all the others.
+    assert!((0..64).all(|node| net.get(node, 1) == "200" || net.neighbours(node).is_empty()));
+    result.unwrap_or_else(|error| panic!("it reaches no quorum: {error}"));
+}
+
+fn mostly_behind_closed_nats() -> Net {
     let mut net = Net::new(64, roster(members(64, 1), Schedule::Any));
     (0..48).for_each(|node| net.nodes[node].is_behind_nat = true);
     (0..64).for_each(|node| net.start(node));
     net.run(20_000);
-    assert_eq!(put(&mut net, 1, 0), Ok(()));
+    net
 }
 
 #[test]

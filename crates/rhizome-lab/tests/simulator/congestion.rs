@@ -310,6 +310,17 @@ fn blocks_that_were_signed_during_an_outage_go_down_the_trees_afterwards() {
     }
 }
 
+/// Open: see `journal/bugs/k13-checker-passes-breaches.md`.
+#[test]
+#[should_panic(expected = "only the grace excuses it")]
+fn the_blocks_after_an_outage_are_on_time_without_any_grace() {
+    for seed in 1..=4 {
+        let warnings = held_but_for(&[], &outage(seed, 10), &[]).warnings;
+        let breach = warnings.iter().find(|it| it.starts_with("on-time breaks while"));
+        assert!(breach.is_none(), "only the grace excuses it: {breach:?}");
+    }
+}
+
 #[track_caller]
 fn assert_outages_cost_little(seeds: RangeInclusive<u64>, blocks: u64) {
     for seed in seeds {

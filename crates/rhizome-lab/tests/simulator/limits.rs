@@ -115,7 +115,7 @@ fn the_block_after_fast_lines_have_fallen_to_the_slowest_is_on_time() {
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
 fn the_block_after_fast_lines_have_fallen_is_on_time_on_other_seeds_too() {
     let fall = file("lines-fall");
-    assert_never_broken("on-time", (22..=40).map(|seed| Scenario { seed, ..fall.clone() }));
+    assert_never_broken("on-time", (22..=120).map(|seed| Scenario { seed, ..fall.clone() }));
 }
 
 #[test]
@@ -210,6 +210,16 @@ fn overloaded_lines_carry_four_fifths_of_what_they_can_through_partial_bursts() 
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
 fn nodes_that_share_their_cores_are_on_time() {
     assert_kept("on-time", &["shared-cores"]);
+}
+
+/// A block then takes as long as on a sixth of a core did before the simulator's costs were fitted anew.
+#[test]
+#[should_panic(expected = "broke on-time")]
+fn nodes_with_a_seventh_of_a_core_each_are_on_time() {
+    assert_never_broken(
+        "on-time",
+        on_many_seeds(&[Scenario { nodes: 14, ..file("shared-cores") }]),
+    );
 }
 
 #[test]

@@ -14,14 +14,8 @@ use crate::{assert_none_breaks, play, scenario};
 const BLOCKS: usize = 64;
 /// Enough generations for every stripe to carry one.
 const BLOCK_SIZE: usize = 1_400_000;
-/// Each of these signs hundreds of heights for every honest one, and a long run takes minutes.
-const TOO_COSTLY: &[Behaviour] = &[
-    Behaviour::HeaderFlooder,
-    Behaviour::Runaway,
-    Behaviour::Spammer,
-    Behaviour::Pecker,
-    Behaviour::Herald,
-];
+/// The observer does not attack, the spammer has its own test, and the herald's run takes eight minutes.
+const APART: &[Behaviour] = &[Behaviour::Observer, Behaviour::Spammer, Behaviour::Herald];
 
 const FILES: &[(&str, &str)] = &[
     ("hostile-around-producer", include_str!("../../../../scenarios/hostile-around-producer.toml")),
@@ -48,10 +42,22 @@ fn breaches_by(attacker: &str, seed: u64) -> Vec<String> {
 #[test]
 #[ignore = "takes ten minutes of CPU time; .ci/run includes it"]
 fn no_kind_of_attacker_does_harm_in_the_long_run() {
-    let attacks =
-        Behaviour::all().filter(|it| *it != Behaviour::Observer && !TOO_COSTLY.contains(it));
+    let attacks = Behaviour::all().filter(|it| !APART.contains(it));
     let kinds: Vec<_> = attacks.map(|attack| attack.to_string()).collect();
     assert_none_breaks(kinds, |name| breaches_by(name, Scenario::default().seed));
+}
+
+/// Open: see `journal/bugs/k09-more-than-twelve-peers.md`. Any other breach still fails this.
+#[test]
+#[ignore = "takes a minute of CPU time; .ci/run includes it"]
+#[should_panic(expected = "a thirteenth peer")]
+fn nor_does_a_spammer() {
+    let breaches = breaches_by("spammer", Scenario::default().seed);
+    assert!(
+        breaches.iter().all(|it| it.starts_with("neighbours") && it.contains("13 peers")),
+        "{breaches:#?}"
+    );
+    assert!(breaches.is_empty(), "a thirteenth peer");
 }
 
 /// Its own blocks stall, which invites a thirteenth peer.

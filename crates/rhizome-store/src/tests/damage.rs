@@ -50,6 +50,18 @@ fn a_record_lost_from_both_copies_voids_all_cursors_and_spares_the_other_records
     assert_eq!(entries(&open(&disk), None), entries(&store, None));
 }
 
+/// Open: see `journal/bugs/b9-both-copies-lose-records.md`.
+#[test]
+#[should_panic(expected = "a delivery is lost")]
+fn a_delivery_outlasts_damage_to_both_copies_of_its_record() {
+    let (disk, store) = delivered(1..=3);
+    assert_eq!(story(&store), "1 2 3");
+    for name in [LOG, MIRROR] {
+        disk.tamper(name, |file| file[2 * SLOT + 40] ^= 1);
+    }
+    assert_eq!(story(&open(&disk)), "1 2 3", "a delivery is lost");
+}
+
 #[test]
 fn any_damaged_byte_of_a_block_is_noticed_and_repaired_without_a_second_delivery() {
     let (disk, store) = delivered([1]);

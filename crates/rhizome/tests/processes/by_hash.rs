@@ -9,8 +9,8 @@ use rhizome_node::{BlockHash, Entry};
 
 use crate::network::{Network, eventually, noise, rhizome};
 
-#[test]
-fn a_node_that_delivered_one_block_of_a_height_gets_the_other_by_its_hash_and_only_once() {
+/// Nodes 1 and 2 have each delivered one of these blocks at height 1, and are neighbours. The producer is down.
+fn after_a_double_signature() -> (Network, [Vec<u8>; 2]) {
     let mut network = Network::laid_out(3, |layout| {
         layout.nodes[0].settings.publish_quorum = Some(1);
         layout.nodes[0].settings.publish_copies = Some(1);
@@ -18,7 +18,6 @@ fn a_node_that_delivered_one_block_of_a_height_gets_the_other_by_its_hash_and_on
     });
     let [producer, victim, other] = &mut network.nodes[..] else { unreachable!() };
     let blocks = [1, 2].map(|seed| noise(seed, 300_000));
-    let hashes = blocks.each_ref().map(|block| BlockHash::of(block));
     // The producer is the only witness, so with an empty disk it signs the height again.
     for (node, block) in [&mut *victim, &mut *other].into_iter().zip(&blocks) {
         node.start();
@@ -34,7 +33,29 @@ fn a_node_that_delivered_one_block_of_a_height_gets_the_other_by_its_hash_and_on
     eventually("the two are neighbours", || {
         victim.get("/v1/peers").json()["neighbours"].get(0).cloned()
     });
+    (network, blocks)
+}
 
+/// Open: see `journal/bugs/b76-plain-get-gives-the-loser.md`. Both nodes have seen both blocks.
+#[test]
+#[should_panic(expected = "two nodes give different bytes")]
+fn a_request_without_a_hash_gets_the_same_bytes_everywhere_or_none() {
+    let (network, blocks) = after_a_double_signature();
+    let [one, other] = [1, 2].map(|index| {
+        let (node, rival) = (&network.nodes[index], BlockHash::of(&blocks[2 - index]));
+        let by_hash = format!("/v1/blocks/1?hash={rival}");
+        eventually("it has the rival", || (node.get(&by_hash).status == 200).then_some(()));
+        node.block(1)
+    });
+    let are_served = one.status == 200 && other.status == 200;
+    assert!(!are_served || one.body == other.body, "two nodes give different bytes");
+}
+
+#[test]
+fn a_node_that_delivered_one_block_of_a_height_gets_the_other_by_its_hash_and_only_once() {
+    let (mut network, blocks) = after_a_double_signature();
+    let [producer, victim, other] = &mut network.nodes[..] else { unreachable!() };
+    let hashes = blocks.each_ref().map(|block| BlockHash::of(block));
     let by_hash = |hash| format!("/v1/blocks/1?hash={hash}");
     assert!(victim.get(&by_hash(hashes[1])).body == blocks[1]);
     let mut stream = victim.stream(None);

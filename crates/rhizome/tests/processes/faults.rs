@@ -103,6 +103,23 @@ fn a_node_with_an_empty_disk_catches_up_before_it_answers() {
     node.get(&format!("/v1/deliveries?after={cursor}")).assert_error(410, "cursor_unknown");
 }
 
+/// Open: see `journal/bugs/b77-lost-disk-delivers-again.md`.
+#[test]
+#[should_panic(expected = "the block is delivered again")]
+fn a_node_with_an_empty_disk_delivers_no_block_a_second_time() {
+    let mut network = Network::ready(3);
+    network.spread([1]);
+    let node = &mut network.nodes[2];
+    node.assert_delivered_once([1]);
+    node.kill();
+    fs::remove_dir_all(&node.files.data_dir).unwrap();
+    node.start();
+    node.await_blocks([1]);
+    network.spread([2]);
+    let first = network.nodes[2].stream(None).deliveries(1)[0].height;
+    assert_eq!(first, 2, "the block is delivered again");
+}
+
 #[test]
 fn a_node_with_an_old_disk_repeats_only_what_that_disk_lacks() {
     let mut network = Network::ready(3);

@@ -180,6 +180,24 @@ fn a_roster_that_was_put_outranks_the_file_until_that_is_edited() {
     assert_refused(&mut node.command(), "it is damaged; put the present roster in the roster file");
 }
 
+/// Open: see `journal/bugs/b12-given-roster-is-dropped.md`.
+#[test]
+#[should_panic(expected = "the roster that was put is dropped")]
+fn a_roster_that_was_put_outlasts_a_lost_disk() {
+    let (mut network, mut members) = started(2, 2);
+    members[0] = named(&members[0], "given");
+    let given = all(&members);
+    network.nodes.iter().for_each(|node| assert_eq!(put(node, "", given.to_toml()).status, 200));
+    let node = &mut network.nodes[1];
+    node.kill();
+    fs::remove_dir_all(&node.files.data_dir).unwrap();
+    node.start();
+    eventually("it has its peer again", || {
+        node.get("/v1/peers").json()["neighbours"].get(0).cloned()
+    });
+    assert!(in_force(node) == given, "the roster that was put is dropped");
+}
+
 #[test]
 fn a_kill_during_puts_leaves_the_last_roster_that_was_accepted_or_the_next() {
     let (mut network, members) = started(1, 1);

@@ -195,8 +195,7 @@ fn inherited_from_absent_witnesses() -> (Net, BlockName) {
     (net, winner)
 }
 
-#[test]
-fn a_name_whose_block_is_out_of_reach_is_handed_on_and_stalls_no_handover() {
+fn hand_on_a_lost_block() -> Net {
     let (mut net, winner) = inherited_from_absent_witnesses();
     for node in HEIRS {
         net.nodes[node].disk.lose_files(1);
@@ -210,6 +209,22 @@ fn a_name_whose_block_is_out_of_reach_is_handed_on_and_stalls_no_handover() {
     move_to_side(&mut net, NEXT_HEIRS, 3);
     net.run(30_000);
     assert_ne!(net.request(AWAY, 1), "404");
+    net
+}
+
+#[test]
+fn a_name_whose_block_is_out_of_reach_is_handed_on_and_stalls_no_handover() {
+    hand_on_a_lost_block();
+}
+
+/// Open: see `journal/bugs/losers-header-outlasts-lost-copies.md`.
+#[test]
+#[should_panic(expected = "the block never comes")]
+fn that_block_comes_once_its_first_witnesses_are_in_reach_again() {
+    let mut net = hand_on_a_lost_block();
+    move_to_side(&mut net, 0..15, 0);
+    let has_it = |net: &Net| net.is_ready(AWAY) && net.undelivered(AWAY, [1]) == 0;
+    assert!(net.run_until(60_000, has_it), "the block never comes");
 }
 
 #[test]

@@ -100,6 +100,21 @@ fn ready_outside_a_quorum(net: &mut Net, seated: &[usize], plain: &[usize]) -> u
     plain.iter().filter(|&&node| net.nodes[node].side == 0 && net.is_ready(node)).count()
 }
 
+/// Open: see `journal/bugs/b19-ready-outlasts-a-cut.md`. The cut is aimed, and by chance it hits one node in 2,800.
+#[test]
+#[should_panic(expected = "ready without the block")]
+fn a_node_that_is_cut_off_together_with_its_lookouts_is_not_ready_after_5_s() {
+    let (mut net, mut seated, plain) = with_drawn_seats();
+    let requests = Rc::new(RefCell::new(Requests::default()));
+    net.meddler = Some(Rc::<RefCell<Requests>>::clone(&requests));
+    net.run(4000);
+    let Requests(pairs) = requests.take();
+    let asked_by = |node| seated.iter().filter(|&&seat| pairs.contains(&(node, seat))).count();
+    let victim = plain.into_iter().min_by_key(|&node| asked_by(node)).expect("a plain node");
+    seated.retain(|&seat| !pairs.contains(&(victim, seat)));
+    assert_eq!(ready_outside_a_quorum(&mut net, &seated, &[victim]), 0, "ready without the block");
+}
+
 #[test]
 fn an_outage_that_is_over_does_not_choose_the_lookouts() {
     let (mut net, seated, plain) = with_drawn_seats();
