@@ -52,6 +52,8 @@ const MIN_PACKETS: u64 = 40;
 const LEAST_SHARE: f64 = 0.02;
 /// The downlink is holding senders back if this share of it is being used.
 const FULL: f64 = 0.5;
+/// A piece is charged at most this many times its size for fragments, so junk cannot pass for useful bytes.
+const MOST_EXCESS: u64 = 2;
 
 /// The limits' ceiling: the largest step above the guess at the downlink's rate, which a probing sender may take.
 fn ceiling_for(guess: f64) -> f64 {
@@ -162,6 +164,9 @@ struct InboundLink {
     at_downlink_start: Losses,
     /// `totals` when the path's interval began.
     at_path_start: Losses,
+    /// The link's [excess bytes](rhizome_link::Inward::excess_bytes), and how many of them pieces have been charged.
+    excess: u64,
+    charged: u64,
 }
 
 #[derive(Default)]
@@ -263,8 +268,18 @@ impl DownlinkControl {
         self.baselines.join(slot);
         let path = Meter::new(Limit::new(now, PATH, self.ceiling, self.ceiling));
         let (useful, at_downlink_start, at_path_start) = (RecentRate::default(), totals, totals);
-        self.links
-            .insert(slot, InboundLink { path, useful, totals, at_downlink_start, at_path_start });
+        self.links.insert(
+            slot,
+            InboundLink {
+                path,
+                useful,
+                totals,
+                at_downlink_start,
+                at_path_start,
+                excess: 0,
+                charged: 0,
+            },
+        );
     }
 
     pub fn leave(&mut self, slot: Slot) {
@@ -272,10 +287,13 @@ impl DownlinkControl {
         self.baselines.leave(slot);
     }
 
-    /// Counts a piece's IP bytes. Only a useful one ends idleness, or a neighbour could prevent it.
+    /// Counts a piece's IP bytes, and what fragments have cost beyond their pieces. Only a useful one ends idleness, or a neighbour could prevent it.
     #[inline]
     pub fn received(&mut self, now: Time, slot: Slot, bytes: usize, is_useful: bool) {
         let Some(link) = self.links.get_mut(slot) else { return };
+        let excess = link.excess.saturating_sub(link.charged).min(MOST_EXCESS * bytes as u64);
+        link.charged += excess;
+        let bytes = bytes + excess as usize;
         self.meter.count(now, bytes);
         link.path.count(now, bytes);
         if is_useful {
@@ -313,7 +331,9 @@ impl DownlinkControl {
             let Some(&LinkStats { inward, loss_in, .. }) = stats.get(slot) else { continue };
             let new = inward.losses.since(std::mem::replace(&mut link.totals, inward.losses));
             self.baselines.set_overall_loss(slot, loss_in);
+            link.excess = inward.excess_bytes;
             if host.is_idle {
+                link.charged = link.excess;
                 self.baselines.record_idle(slot, new.packets, new.lost, inward.queue);
                 // A path has room at the end of a block only because other links have finished.
                 link.path.limit.end_search();

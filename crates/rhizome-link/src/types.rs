@@ -156,6 +156,9 @@ pub struct Inward {
     pub is_sender_congested: bool,
     /// The peer says that it is so short of CPU that it reads its socket late.
     pub is_sender_behind: bool,
+    /// The IP bytes of packets of over two fragments, less those of the whole packets that they gave: spares, headers
+    /// and the remains of lost packets. It is a total since the link came up, which falls when a packet becomes whole.
+    pub excess_bytes: u64,
 }
 
 /// A count of packets and of the losses among them.

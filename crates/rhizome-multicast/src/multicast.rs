@@ -424,14 +424,20 @@ impl<B: Backend> Multicast<B> {
             to = Some(self.overlay.seal(now, outgoing.peer, outgoing.class, frame, out)?);
         }
         // If the path's MTU is too small for a frame, `out` has only its first fragment. The others
-        // are counted when `poll_overlay` gives them.
+        // count against the uplink's pacer when `poll_overlay` gives them.
         let (to, count) = (to?, outgoing.frames.len() / outgoing.frame_len);
         let (segment_size, omitted) = (out.len() / count, outgoing.omitted);
         let bytes = count * (segment_size + omitted + ip_overhead(to));
         self.out.uplink.record_sent(now, bytes);
         if let Some(slot) = self.around.neighbours.slot_of(outgoing.peer) {
             let numbers = first..self.overlay.next_number(outgoing.peer);
-            self.around.congestion.sent(now, slot, outgoing.class, numbers, bytes);
+            let trailing = self.overlay.take_trailing_bytes(outgoing.peer);
+            self.around.congestion.sent(now, slot, outgoing.class, numbers, bytes + trailing);
+            if trailing > 0 && outgoing.class == Class::Bulk {
+                // `serve` has counted the pieces as if they went whole.
+                let excess = (bytes + trailing).saturating_sub(outgoing.wire_bytes(to));
+                self.out.uplink.record_burst(now, slot, excess);
+            }
         }
         let (Route { local: source, .. }, offload) = self.overlay.way(outgoing.peer)?;
         Some(Transmit { to, source, segment_size, omitted, offload, is_expendable: false })
@@ -478,6 +484,11 @@ impl<B: Backend> Multicast<B> {
         for (peer, grant) in self.around.grants(self.transfers.demand(now), fears_flood) {
             self.overlay.set_grant(peer, grant);
             self.overlay.set_congested(peer, self.around.congestion.is_uplink_congested(now));
+        }
+        for (slot, neighbour) in self.around.neighbours.iter() {
+            if neighbour.link.path.fragmented_out > 0 {
+                self.overlay.set_random_loss(neighbour.id, congestion.random_loss(slot).1);
+            }
         }
         self.out.uplink.set_rates(
             now,

@@ -180,3 +180,47 @@ fn a_node_on_an_ordinary_lossy_path_is_on_time_among_jumbo_frames() {
         is_on_time_behind(seed, 9000, 1500)
     });
 }
+
+const JUMBO: Setup = Setup { delay_ms: 30, mtu: 9000, far_datagram_len: 1500 - 28, ..USUAL };
+
+/// Publishes four blocks of 4 MiB, 2 s apart, and waits for them. Gives the bytes that reach [`FAR`] in each 100 ms.
+fn arrivals_of_four_blocks(net: &mut Net) -> Vec<usize> {
+    let mut arrivals = Vec::new();
+    for step in 0.. {
+        let height = step / 20 + 1;
+        if step % 20 == 0 && height <= 4 {
+            net.publish(PRODUCER, Height(height), &block(height, 4 << 20));
+        }
+        let before = net.received[FAR];
+        net.run(100);
+        arrivals.push(net.received[FAR] - before);
+        if net.hosts[FAR].delivered.len() == 4 || step == 200 {
+            break;
+        }
+    }
+    arrivals
+}
+
+/// See `journal/bugs/me1-spare-fragments-escape-the-limits.md`.
+#[test]
+fn spare_fragments_count_against_a_downlinks_ceiling() {
+    for seed in 1..=3 {
+        let mut net = Net::with(Setup { seed, loss: 0.2, far_ceiling_mbit: Some(40), ..JUMBO });
+        let arrivals = arrivals_of_four_blocks(&mut net);
+        let seconds = arrivals.windows(10).map(|second| second.iter().sum::<usize>() * 8);
+        let most = seconds.max().unwrap();
+        assert!(most < 44_000_000, "{most} bits arrive in a second, on seed {seed}");
+        assert_eq!(net.hosts[FAR].delivered.len(), 4);
+    }
+}
+
+/// Without fragments the queue drops about 30 %.
+#[test]
+fn a_queues_drops_bring_no_spare_fragments() {
+    for seed in 1..=4 {
+        let mut net = Net::with(Setup { seed, far_line_mbit: Some(30), ..JUMBO });
+        let tenths = arrivals_of_four_blocks(&mut net).len();
+        assert!(net.dropped < net.received[FAR], "the queue drops most bytes, on seed {seed}");
+        assert!(tenths <= 80, "the blocks pile up, on seed {seed}");
+    }
+}

@@ -24,6 +24,7 @@ pub const FAR: usize = 4;
 /// What a client builds in a millisecond.
 const PART: usize = 10_007;
 const SYNC_MS: u64 = 3;
+const QUEUE_MS: u64 = 50;
 
 pub fn block(seed: u64, len: usize) -> Bytes {
     let mut bytes = vec![0; len];
@@ -53,6 +54,10 @@ pub struct Setup {
     pub mtu: usize,
     /// The longest datagram that passes to or from [`FAR`].
     pub far_datagram_len: usize,
+    /// The `downlink_mbit` of [`FAR`], if it is not `mbit`.
+    pub far_ceiling_mbit: Option<u32>,
+    /// The rate of a queue of [`QUEUE_MS`] before [`FAR`], of which no node is told.
+    pub far_line_mbit: Option<usize>,
     /// Each node's ceiling, up and down.
     pub mbit: u32,
     pub retain_blocks: usize,
@@ -64,6 +69,8 @@ pub const USUAL: Setup = Setup {
     delay_ms: 5,
     mtu: 1500,
     far_datagram_len: usize::MAX,
+    far_ceiling_mbit: None,
+    far_line_mbit: None,
     mbit: 300,
     retain_blocks: 8,
 };
@@ -76,6 +83,10 @@ pub struct Net {
     pub deaf: Option<usize>,
     /// The bytes of the datagrams that have reached each node.
     pub received: [usize; NODES],
+    /// The bytes that the queue before [`FAR`] has dropped.
+    pub dropped: usize,
+    /// When that queue will be empty, in microseconds.
+    drained_at: u64,
     setup: Setup,
     ms: u64,
     rng: SmallRng,
@@ -103,6 +114,8 @@ impl Net {
             hosts,
             deaf: None,
             received: [0; NODES],
+            dropped: 0,
+            drained_at: 0,
             setup,
             ms: 0,
             rng,
@@ -123,9 +136,10 @@ impl Net {
             segments: host.segments.values().map(|it| it.as_bytes().to_vec().into()).collect(),
             ..Recovered::default()
         };
+        let ceiling = self.setup.far_ceiling_mbit.filter(|_| node == FAR);
         let config = Config {
             uplink_mbit: Some(self.setup.mbit),
-            downlink_mbit: Some(self.setup.mbit),
+            downlink_mbit: ceiling.or(Some(self.setup.mbit)),
             retain_blocks: self.setup.retain_blocks,
             ..config(node, &self.roster)
         };
@@ -259,7 +273,20 @@ impl Net {
                 .chunks(transmit.segment_size)
                 .filter(|one| ![node, to].contains(&FAR) || one.len() <= far_datagram_len)
                 .filter(|_| is_linked && !self.rng.random_bool(loss));
-            self.in_flight.extend(passed.map(|one| (self.ms + delay_ms, node, to, one.to_vec())));
+            for one in passed {
+                let mut at = self.ms + delay_ms;
+                if let Some(mbit) = self.setup.far_line_mbit.filter(|_| to == FAR) {
+                    if self.drained_at > (at + QUEUE_MS) * 1000 {
+                        self.dropped += one.len();
+                        continue;
+                    }
+                    self.drained_at =
+                        self.drained_at.max(at * 1000) + (one.len() * 8 / mbit) as u64;
+                    at = self.drained_at / 1000;
+                }
+                let place = self.in_flight.partition_point(|other| other.0 <= at);
+                self.in_flight.insert(place, (at, node, to, one.to_vec()));
+            }
         }
     }
 }
