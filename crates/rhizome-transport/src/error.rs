@@ -106,8 +106,9 @@ pub enum PublishError {
         /// The hash of the signed bytes.
         hash: BlockHash,
     },
-    /// The height lies behind the newest, so the node cannot rule out that it was signed before.
-    #[error("the network has moved past this height")]
+    /// The height lies behind the newest, so the node cannot rule out that it was signed before. Or the
+    /// [`Signer`](crate::Signer) cannot, as after its record was made anew.
+    #[error("the network has moved past this height, or the producer's signer has")]
     TooOld,
     /// The height is so far above the last known one that it looks like a mistake.
     #[error(

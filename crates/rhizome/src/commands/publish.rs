@@ -118,6 +118,10 @@ pub fn run(Args { file, height, leap, mut stream, client }: Args) -> anyhow::Res
         Some(refusal) if refusal.error == "leap" => {
             error.context(format!("if you do mean height {height}, give `--leap`"))
         }
+        // Only the signer knows where a record that was made anew begins.
+        Some(refusal) if is_guessed && refusal.error == "too_old" => error.context(format!(
+            "height {height} is closed; give a higher `--height`, which must be above a signer's `--init`"
+        )),
         Some(_) => error,
         None => error.context(format!(
             "no answer came for block {height}; to try again, give `--height {height}`"

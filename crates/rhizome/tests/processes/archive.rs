@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::network::{Answer, Network, Node, block, edit, eventually};
 use crate::python::{Follower, client_at, lacks_python};
 
-fn with_a_short_window(nodes: usize) -> Network {
+pub fn with_a_short_window(nodes: usize) -> Network {
     let network = Network::laid_out(nodes, |layout| {
         layout.nodes.iter_mut().for_each(|node| node.settings.retain_blocks = Some(2));
     });
@@ -22,13 +22,13 @@ fn path(route: &str, height: u64) -> String {
     )
 }
 
-fn fetch(node: &Node, height: u64) -> Answer {
+pub fn fetch(node: &Node, height: u64) -> Answer {
     let answer =
         || Some(node.get(&path("blocks/{}", height))).filter(|answer| answer.status != 503);
     eventually("the search ends", answer)
 }
 
-fn await_pruned(nodes: &[Node], height: u64) {
+pub fn await_pruned(nodes: &[Node], height: u64) {
     for node in nodes {
         eventually("the block is pruned", || (node.block(height).status == 410).then_some(()));
     }
@@ -213,6 +213,20 @@ fn a_node_that_has_lost_a_file_asks_its_archive_and_mends_the_file() {
         assert!(fetched.join().unwrap().body == block(1));
     });
     holder.await_blocks([1]);
+}
+
+#[test]
+fn the_python_follower_reports_a_lost_block_that_nobody_has_and_goes_on() {
+    if lacks_python() {
+        return;
+    }
+    let (network, _) = with_one_long_window();
+    let holder = &network.nodes[3];
+    edit(&holder.path("blocks/1"), |bytes| bytes[100_000] ^= 1);
+    let mut command = client_at(&holder.files.api.to_string());
+    let follower = Follower::start(command.arg("follow").arg(network.dir.path().join("saved")));
+    let saved = (2..=8).map(|height| format!("saved {height}"));
+    assert_eq!(follower.lines(8), Vec::from_iter(["missed 1-1".into()].into_iter().chain(saved)));
 }
 
 #[test]

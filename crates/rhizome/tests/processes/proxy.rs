@@ -8,17 +8,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{fs, thread};
 
+use rhizome_node::BlockHash;
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
 
+use crate::archive::{await_pruned, fetch, with_a_short_window};
 use crate::bad_input::assert_refused;
 use crate::commands::{output, text};
-use crate::network::{Network, block, eventually, rhizome};
+use crate::network::{Network, Node, block, eventually, noise, rhizome};
 use crate::python::{Follower, client_at, lacks_python};
 
 /// Mounts a node at `/node`. As nginx does by default, it speaks HTTP/1.0 to the node, holds an answer back until it is
-/// whole unless told not to, and has a page of its own for a node that is down. It redirects any other path.
+/// whole unless told not to, and has a page of its own for a node that is down. It redirects any other path, and
+/// refuses a body of over 1 MiB.
 struct Proxy {
     port: u16,
     bad_gateways: Arc<AtomicUsize>,
@@ -52,6 +55,9 @@ fn pass_on(
     let page = "content-length: 13\r\n\r\n<html></html>";
     if !head.contains(" /node/") {
         return write!(client, "HTTP/1.1 302 Found\r\nlocation: /node/livez\r\n{page}");
+    }
+    if body.len() > 1 << 20 {
+        return write!(client, "HTTP/1.1 413 Request Entity Too Large\r\n{page}");
     }
     let Ok(mut upstream) = TcpStream::connect(node) else {
         bad_gateways.fetch_add(1, Ordering::Relaxed);
@@ -169,6 +175,37 @@ fn followers_get_each_event_through_a_proxy_and_wait_out_its_error_pages() {
     network.nodes[2].start();
     network.spread([2]);
     assert_all_see(2);
+}
+
+#[test]
+fn an_archive_outlasts_a_block_that_is_too_large_for_its_proxy_and_does_not_deny_it() {
+    if lacks_python() {
+        return;
+    }
+    let mut network = with_a_short_window(2);
+    let proxy = Proxy::start(network.nodes[1].files.api, None);
+    let mut command = client_at(&format!("http://127.0.0.1:{}/node", proxy.port));
+    command.env("RHIZOME_API_TOKEN_FILE", network.nodes[1].path("api-token"));
+    let archive = Follower::start(command.arg("archive").arg(network.dir.path().join("archive")));
+    let large = noise(1, 1 << 20);
+    assert_eq!(network.nodes[0].publish(1, &large).status, 201);
+    assert_eq!(archive.lines(1), ["archived 1"]);
+    for height in 2..=6 {
+        network.spread([height]);
+        assert_eq!(archive.lines(1), [format!("archived {height}")]);
+    }
+    await_pruned(&network.nodes, 3);
+    // No node has an old block in memory after this.
+    network.nodes.iter_mut().for_each(Node::kill);
+    let network = network.start();
+    let await_served = |height| {
+        let is_served = || fetch(&network.nodes[0], height).body == block(height);
+        eventually("the archive serves a small block", || is_served().then_some(()));
+    };
+    await_served(2);
+    let answer = network.nodes[0].get(&format!("/v1/blocks/1?hash={}", BlockHash::of(&large)));
+    assert_eq!(answer.status, 503, "the block exists");
+    await_served(3);
 }
 
 #[test]

@@ -224,9 +224,9 @@ import itertools, pathlib
 class Node:
     def deliveries(self, cursor):
         yield 'gap', {'from': 6, 'to': 8, 'cursor': 'a'}
-        yield 'delivered', {'height': 9, 'cursor': 'b'}
+        yield 'delivered', {'height': 9, 'hash': '09', 'cursor': 'b'}
     last_pruned = lambda self: 8
-    block = lambda self, height: b'block'
+    block = lambda self, height, final: b'block'
 lines = sorted(itertools.islice(client.follow(Node(), pathlib.Path(sys.argv[2])), 2))
 assert lines == ['missed 1-8', 'saved 9'], lines
 ",
@@ -240,9 +240,9 @@ fn the_python_client_follows_on_when_its_node_has_lost_a_block_that_it_had_just_
 import pathlib
 heights = iter([1, 2])
 class Node:
-    deliveries = lambda self, cursor: [('delivered', {'height': next(heights), 'cursor': 'a'})]
+    deliveries = lambda self, cursor: [('delivered', {'height': next(heights), 'hash': '01', 'cursor': 'a'})]
     last_pruned = lambda self: 0
-    def block(self, height):
+    def block(self, height, final):
         if height == 1:
             raise client.Refused({'error': 'not_found', 'message': 'no such block'})
         return b'block'

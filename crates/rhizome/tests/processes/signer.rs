@@ -292,6 +292,20 @@ fn the_signer_refuses_bad_requests_and_does_not_start_without_its_record() {
     network.spread([6]);
 }
 
+#[test]
+fn the_command_names_a_signers_new_record_and_goes_on_once_the_node_has_its_height() {
+    let (network, _, home) = started(1, 1);
+    fs::remove_file(home.0.join("record")).unwrap();
+    text(&mut home.command(&["--init", "20"]));
+    let (_signer, producer) = (home.start("signer", &["1"]), &network.nodes[0]);
+    fs::write(home.0.join("block"), block(21)).unwrap();
+    let mut publish = rhizome(["publish", "block", "--api", &producer.files.api.to_string()]);
+    assert_refused(publish.current_dir(&home.0), "above a signer's `--init`");
+    producer.set_highest_signed(20);
+    text(&mut publish);
+    producer.await_blocks([21]);
+}
+
 fn ask(socket: &Path, line: &str) -> String {
     let mut stream = UnixStream::connect(socket).unwrap();
     stream.write_all(format!("{line}\n").as_bytes()).unwrap();

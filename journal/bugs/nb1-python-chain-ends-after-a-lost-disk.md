@@ -1,4 +1,4 @@
-# The Python chain's validator ends after a lost disk
+# NB1. The Python chain's validator ends after a lost disk
 
 **Status:** fixed. **Found by:** a tester of the clients.
 
