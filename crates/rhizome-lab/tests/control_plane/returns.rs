@@ -506,3 +506,27 @@ fn long_windows_that_are_restored_after_short_ones_during_a_probation_lose_nothi
         assert!(node < 3 || lacked == 0, "node {node} lacks {lacked} blocks");
     }
 }
+
+#[test]
+fn short_windows_that_are_replaced_in_turn_keep_all_that_a_probation_keeps() {
+    for is_empty in [false, true] {
+        let mut all = members(5, 1);
+        all[0].stake = 0;
+        let mut net = Net::new(5, roster(all, Schedule::Any));
+        net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 32);
+        net.start_all();
+        confirm_all(&mut net, 1..=10);
+        net.run(1000);
+        let backups = [1, 2, 3, 4].map(|node| (node, net.nodes[node].disk.clone()));
+        confirm_all(&mut net, (11..=100).chain(5001..=5230));
+        net.run(15_000);
+        let names = Vec::from_iter((69..=100).chain(5001..=5230).map(|at| name(&net, 0, at)));
+        for (node, backup) in backups {
+            net.nodes[node].disk = if is_empty { Default::default() } else { backup };
+            net.start(node);
+            assert!(net.run_until(90_000, |net| is_healthy(net, node)));
+            let lacked = names.iter().filter(|&&name| !net.nodes[node].disk.has_file(name));
+            assert_eq!(lacked.count(), 0, "at node {node}, from an empty disk: {is_empty}");
+        }
+    }
+}

@@ -211,12 +211,17 @@ impl Estate {
     }
 
     /// The heights that this node would keep, highest first. Those that push older ones out are counted apart, so
-    /// that no producer's surplus hides the chain's blocks.
+    /// that no producer's surplus hides the chain's blocks. Those after a leap on probation push nothing out.
     fn window(&self, table: &Table) -> impl Iterator<Item = (Height, &[Claim])> {
         let (position, mut left) =
             (table.position(), [table.retain() + EARLY_BLOCKS, table.retain()]);
+        let mut after_leap = table.places_after_leap();
         let kept = self.claims.iter().rev().take_while(|&(&height, _)| height > table.floor());
         let counted = kept.map_while(move |(&height, claims)| {
+            if height > table.before_leap() && after_leap > 0 {
+                after_leap -= 1;
+                return Some(Some((height, &claims[..])));
+            }
             let is_full = left[1] == 0;
             let left =
                 &mut left[usize::from(position.is_entered(height) && height <= position.ceiling())];

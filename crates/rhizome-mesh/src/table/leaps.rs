@@ -59,6 +59,15 @@ impl Table {
         }
     }
 
+    /// How many blocks above [the leap](Self::before_leap) a witness stores besides its window. The table bounds the
+    /// bytes of those that it lists, so this bounds only the inherited ones.
+    pub fn places_after_leap(&self) -> usize {
+        let inherited = self.inherited.iter().map(|block| &block.header);
+        let after = inherited.filter(|header| header.height() > self.before_leap());
+        let bytes: u64 = after.map(|header| header.block_len() as u64).sum();
+        if bytes < self.room_of(self.retain) { PROBATION_BLOCKS + SURVEY_BLOCKS } else { 0 }
+    }
+
     /// Whether a leap on probation has listed blocks on both sides.
     pub fn has_leap(&self) -> bool {
         self.leaps.has_both_sides
