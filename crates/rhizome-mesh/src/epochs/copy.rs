@@ -20,6 +20,7 @@ use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::{self, Spans};
 use rhizome_wire::wire::{Name, Names, NamesRequest, Phase, Post};
 
+use super::denials::Denials;
 use super::estate::{Estate, Owed};
 use super::sources::{Candidate, Legacy, Sources, Way};
 use crate::limits::Limits;
@@ -28,6 +29,8 @@ use crate::table::Table;
 
 /// A sheet that has not sufficed for this long is asked for again, since its blocks may be gone.
 const RENEW_AFTER: Duration = Duration::from_secs(10);
+/// Another witness may forget a stray as the last one answers, so one that has waited for that asks twice more.
+const REFUTE_FOR: Duration = Duration::from_secs(25);
 /// On a fast chain the sources prune blocks before this node can fetch them, so it asks this often how far they have.
 const FLOORS_EVERY: Duration = Duration::from_secs(1);
 /// A few liars must not make a witness close heights that the chain has yet to reach. But an honest member may be alone
@@ -58,6 +61,9 @@ pub(super) struct Copy {
     possible_at: Option<Time>,
     /// [`Candidate::may_have_served`] as of the `estates`.
     may_have_served: bool,
+    denials: Denials,
+    /// When a witness that had something left to learn first heard all the others.
+    heard_all_at: Option<Time>,
     /// What is left to learn, once a returning witness is in office.
     pub rest: Option<Rest>,
 }
@@ -90,6 +96,8 @@ impl Copy {
             floors_at: now,
             asked: Vec::new(),
             progress: (0, now),
+            denials: Denials::default(),
+            heard_all_at: None,
             completed_at,
             estates,
             owed,
@@ -160,15 +168,18 @@ impl Copy {
     }
 
     /// Follows a returning witness's [conclusion](Self::conclude). Returns whether anything is left to learn.
-    pub fn keep_rest(&mut self, candidate: &Candidate<'_>, table: &Table) -> bool {
+    pub fn keep_rest(&mut self, now: Time, candidate: &Candidate<'_>, table: &Table) -> bool {
         let &Candidate { me, epoch, limits, .. } = candidate;
         let serving = self.survey.sheets().filter(|(_, sheet)| epoch.is_served_by(&sheet.post));
         let serving =
             BTreeSet::from_iter(serving.map(|(member, _)| table.roster().member(member).key));
         let has_heard_all = epoch.witnesses.keys().all(|key| key == me || serving.contains(&key));
+        let has_waited = self.rest.as_ref().is_some_and(|rest| !rest.refutable.is_empty());
+        let is_final = has_heard_all
+            && (!has_waited || now - *self.heard_all_at.get_or_insert(now) >= REFUTE_FOR);
         let is_refutable = |name: &BlockName| {
             let delivered = table.listed(name.height).filter(|entry| entry.is_delivered);
-            !has_heard_all
+            !is_final
                 && !limits.closed.contains(name.height)
                 && delivered.is_none_or(|entry| entry.header.name() != *name)
         };
@@ -238,7 +249,7 @@ impl Copy {
                         || rest.refutable.contains(&height)
                 })
             };
-            let estate = |way| (way, Estate::of(&sources(way), asked, table));
+            let estate = |way| (way, Estate::of(&sources(way), asked, &mut self.denials, table));
             self.estates = ways.into_iter().map(estate).collect();
         }
         self.estates.first()?;

@@ -12,6 +12,7 @@ use rhizome_overlay::{PublicKey, Votes};
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::{self, Span};
 
+use super::denials::Denials;
 use super::sources::Sources;
 use crate::survey::Sheet;
 use crate::table::Table;
@@ -110,28 +111,20 @@ pub(crate) struct Owed {
 
 impl Estate {
     /// The estate at the heights that are `asked` for.
-    pub fn of(sources: &Sources<'_>, asked: impl Fn(Height) -> bool, table: &Table) -> Estate {
+    pub fn of(
+        sources: &Sources<'_>,
+        asked: impl Fn(Height) -> bool,
+        denials: &mut Denials,
+        table: &Table,
+    ) -> Estate {
         let mut holders = BTreeMap::<BlockName, Vec<&PublicKey>>::new();
         for (key, sheet) in sources.sheets {
             let held = sheet.held().filter(|name| asked(name.height));
             held.for_each(|name| holders.entry(name).or_default().push(key));
         }
         let me = &sources.candidate.me;
-        let inherited = table.inherited.iter().map(|block| block.header.name());
-        let is_refutable = |name: &BlockName| {
-            sources.is_return()
-                && asked(name.height)
-                && !sources.candidate.limits.closed.contains(name.height)
-        };
-        let refuted = Vec::from_iter(inherited.filter(is_refutable).filter(|name| {
-            let holds = |key: &PublicKey| holders.get(name).is_some_and(|who| who.contains(&key));
-            let keeps = |key: &PublicKey| {
-                sources.sheets.get(key).is_some_and(|sheet| {
-                    sheet.floor < name.height && !sheet.closed.contains(name.height)
-                })
-            };
-            sources.is_stray(&|key| keeps(key) && !holds(key))
-        }));
+        let refuted = denials.review(sources, &holders, &asked, table);
+        holders.retain(|name, _| !denials.refutes(name));
         let heights = BTreeSet::from_iter(holders.keys().map(|name| name.height));
         for entry in table.newest_first().filter(|entry| entry.is_delivered) {
             let name = entry.header.name();

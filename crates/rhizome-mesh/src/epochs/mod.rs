@@ -20,6 +20,7 @@
 
 mod bearings;
 mod copy;
+mod denials;
 mod epoch;
 mod estate;
 mod fetch;
@@ -696,7 +697,7 @@ impl Epochs {
         match concluded {
             Some(Conclusion::Returned) => {
                 self.is_returning = false;
-                if !copy.keep_rest(&candidate, own.table) {
+                if !copy.keep_rest(now, &candidate, own.table) {
                     return self.copy = None;
                 }
             }
