@@ -222,6 +222,21 @@ fn a_cancelled_block_leaves_the_uplink_to_the_next() {
     assert!(net.mesh(0).peers()[0].bytes_out - before < 100_000);
 }
 
+#[test]
+fn a_block_that_is_cancelled_while_it_waits_to_be_signed_goes_only_by_hash() {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+    net.nodes[0].config.uplink_mbit = Some(20);
+    net.start_all();
+    assert_eq!(net.publish(0, 1, bytes(1, 2_000_000, 0)), Ok(()));
+    assert_eq!(net.publish(0, 2, bytes(2, 1000, 0)), Ok(()));
+    let (now, name) = (net.now, net.dud(0, 2, 0).name());
+    net.mesh(0).cancel(now, name);
+    net.run(10_000);
+    assert_eq!(net.signed[1].name(), name);
+    assert_eq!([1, 2, 3].map(|node| net.undelivered(node, [1, 2])), [1; 3]);
+    assert_eq!(answer(&mut net, name, |_| {}), Ok(()));
+}
+
 /// Node 2 cancels a block that is arriving, and what it sends at that moment is lost.
 fn cancel_unheard(mut net: Net) {
     net.nodes[2].config.downlink_mbit = Some(20);

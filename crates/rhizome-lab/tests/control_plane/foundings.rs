@@ -258,3 +258,20 @@ fn members_without_stake_that_name_another_epoch_stop_no_founding() {
     assert_eq!(net.neighbours(0), [1, 2, 3, 4, 5]);
     assert_eq!(put(&mut net, 0, 1), Ok(()), "the network never begins");
 }
+
+/// Open: see `journal/bugs/nc1-refounding-abandons-stored-blocks.md`.
+#[test]
+#[should_panic = "only an operator can remove it"]
+fn a_block_that_all_witnesses_of_a_refounding_have_stored_is_spare() {
+    let mut net = running(6, staked(6, 0..4));
+    (2..4).for_each(|node| net.stop(node));
+    assert!(put(&mut net, 0, 1).is_err());
+    let mut all = members(6, 1);
+    (all[2].stake, all[3].stake) = (0, 0);
+    net.reload(&refounded(roster(all, Schedule::Any), 1));
+    net.run(20_000);
+    confirm_all(&mut net, [2]);
+    assert!(net.run_until(120_000, |net| net.nodes[0].disk.abandoned.contains_key(&1)));
+    assert!([1, 4, 5].iter().all(|&node| net.nodes[node].disk.blocks.contains_key(&1)));
+    assert!(net.nodes[0].disk.abandoned[&1], "only an operator can remove it");
+}

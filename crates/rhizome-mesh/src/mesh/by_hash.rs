@@ -120,6 +120,8 @@ impl<B: Backend> Mesh<B> {
                 );
             }
             self.producer.handle_cancelled(now, name.height, &self.table);
+        } else {
+            self.producer.handle_early_cancel(name.height);
         }
         if let Some((header, generators, bytes)) = unfinished {
             let id = self.table.open(now, header, generators, &mut self.multicast);

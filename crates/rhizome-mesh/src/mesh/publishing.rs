@@ -185,13 +185,18 @@ impl<B: Backend> Mesh<B> {
     /// The disk's answer to [`Event::Signed`]. An unsaved block is dropped unseen.
     pub fn handle_saved(&mut self, now: Time, height: Height, saved: bool) {
         self.finish_stream(now, height, saved);
-        if saved {
-            self.producer.handle_saved(height);
-        } else {
+        let may_be_cancelled = saved && self.producer.handle_saved(height);
+        if !saved {
             self.producer.handle_failed(height);
         }
         self.table.handle_saved(now, height, saved, &mut self.multicast);
         self.follow_table(now);
+        if may_be_cancelled
+            && let Some(name) = self.header(height).map(SignedHeader::name)
+            && self.table.forget_cancel(name)
+        {
+            self.cancel(now, name);
+        }
     }
 
     pub(super) fn signed(&mut self, now: Time, header: SignedHeader, bytes: Bytes) {
