@@ -103,10 +103,8 @@ pub fn run(Args { action: Action::Check { options, disown } }: Args) -> anyhow::
         downlink_mbit: config.downlink_mbit,
         retain_blocks: Some(config.retain_blocks),
         publish_quorum: Some(config.for_transport().for_mesh().quorum()),
-        // Written out, the default would be refused where it cannot be met.
-        publish_copies: given
-            .publish_copies
-            .or(Some(config.publish_copies).filter(|&copies| copies <= mesh.possible_sources())),
+        // The default is not written out, because a number in the settings is stricter.
+        publish_copies: given.publish_copies,
         workers: Some(config.workers),
         ..given
     };

@@ -355,6 +355,19 @@ fn three_nodes_do_not_settle_for_one_copy_if_the_settings_ask_for_two() {
 }
 
 #[test]
+fn the_settings_that_config_check_prints_ask_for_copies_only_if_the_file_does() {
+    for copies in [None, Some(2)] {
+        let network =
+            Network::laid_out(3, |layout| layout.nodes[0].settings.publish_copies = copies);
+        let config = &network.nodes[0].files.config;
+        let output = rhizome(["config", "check", "--config"]).arg(config).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let printed: Settings = toml::from_str(str::from_utf8(&output.stdout).unwrap()).unwrap();
+        assert_eq!(printed.publish_copies, copies);
+    }
+}
+
+#[test]
 fn two_copies_are_refused_in_a_network_of_two_only_if_the_settings_ask_for_them() {
     let network = Network::laid_out(2, |layout| layout.nodes[0].settings.publish_copies = Some(2));
     let check = ["config", "check", "--config", network.nodes[0].files.config.to_str().unwrap()];
