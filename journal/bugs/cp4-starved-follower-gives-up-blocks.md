@@ -10,8 +10,9 @@
 Beside 20 loops it had 79 gaps, 40 of them newer than its start, at 14 blocks a second. Before, it had 53 and 1, at under 10. So a change for the worse is not ruled out.
 
 **What failed.** We let a block that is about to be pruned stop giving way. That saved no block in the simulator, and made the median live block take 841 ms for 330. Real runs had 29 gaps for 21, and 47 for 112 beside 20 loops.
+[ME3's fix](me3-hiccups-slow-down-catch-up.md) does that only while live blocks are on time, and saves none here either.
 Still untried: leaving out the oldest blocks, which such a node cannot finish before they are pruned.
 
 A tester then ran both builds alternately, four times each. After a wipe the gaps fell from 66 to 85, to 35 to 40. With the disk kept, one run had 12 gaps where the earlier build had none, which is a lead.
 
-**Test.** `a_starved_node_that_lost_its_disk_gets_every_new_block_of_a_fast_chain` in `crates/rhizome-lab/tests/simulator/crowding.rs`, which lost six blocks. No test shows the gaps that remain.
+**Test.** `a_starved_node_that_lost_its_disk_gets_every_new_block_of_a_fast_chain` in `crates/rhizome-lab/tests/simulator/crowding.rs`, which lost six blocks. `it_gets_the_newest_64_of_the_earlier_blocks_too` is expected to fail. Simulated, the node lacks 34 to 38 of those on 0.06 cores, at most one on 0.08, and none on 0.1.

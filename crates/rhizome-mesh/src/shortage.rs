@@ -14,6 +14,8 @@ use rhizome_multicast::transfer::{Assembly, Stage, Transfer};
 
 /// The longest before a live block that pulls stop.
 const MAX_WIND_DOWN: Duration = Duration::from_millis(450);
+/// With less time than this between blocks, a live one is nearly always on its way.
+const FAST_CHAIN: Duration = Duration::from_secs(1);
 /// A shortage gives an attempt at most this many times its usual time more, since a trickle of pieces could keep it open.
 const MOST_OWN_DELAY: u32 = 8;
 /// A node that is behind its socket invites no more holders of a missed block at first.
@@ -32,6 +34,11 @@ impl Rhythm {
         if self.newest_born < Some(born) {
             self.interval = born - self.newest_born.replace(born).unwrap_or(born);
         }
+    }
+
+    /// Whether the two newest came within [`FAST_CHAIN`] of each other.
+    pub fn is_fast(&self) -> bool {
+        !self.interval.is_zero() && self.interval < FAST_CHAIN
     }
 
     /// Whether a pull would still take the cores when the next live block comes, if the open ones `take` so long.

@@ -1,7 +1,9 @@
 //! When all are slow, nobody is to blame. See `journal/blame.md`.
 
 use rhizome_lab::check;
+use rhizome_lab::record::Fact;
 use rhizome_lab::report::Verdict;
+use rhizome_lab::scenario::{Fault, FaultKind, Scenario};
 use rhizome_lab::sim::Arithmetic;
 
 use crate::{assert_held, assert_no_complaint, on_seeds_up_to, play, scenario};
@@ -47,9 +49,8 @@ fn a_spell_of_too_little_cpu_gets_no_node_replaced() {
 }
 
 /// The node is away for 100 blocks of a window of 128, and its neighbours' repeats alone could fill its socket.
-#[test]
-fn a_starved_node_that_was_paused_gets_every_new_block_of_a_fast_chain() {
-    let paused = scenario(
+fn starved_node_is_paused() -> Scenario {
+    scenario(
         r#"
         nodes = 13
         blocks = 350
@@ -60,13 +61,25 @@ fn a_starved_node_that_was_paused_gets_every_new_block_of_a_fast_chain() {
         group = [{ among = "all", city = "Paris" }, { among = "node:12", cores = 0.01 }]
         fault = [{ do = "pause", nodes = "node:12", at_s = 3, for_s = 10 }]
         "#,
-    );
-    assert_held(&paused, &play(&paused, Arithmetic::Hollow, 1), &["arrives"]);
+    )
 }
 
 #[test]
-fn a_starved_node_that_lost_its_disk_gets_every_new_block_of_a_fast_chain() {
-    let wiped = scenario(
+fn a_starved_node_that_was_paused_gets_every_new_block_of_a_fast_chain() {
+    let paused = starved_node_is_paused();
+    assert_held(&paused, &play(&paused, Arithmetic::Hollow, 1), &["arrives"]);
+}
+
+/// Open: see `journal/bugs/cp3-links-time-out-in-own-socket.md`.
+#[test]
+#[should_panic(expected = "blocks of the pause became gaps")]
+fn it_gets_the_blocks_of_its_pause_too() {
+    assert_eq!(gaps_from(1, &starved_node_is_paused()), 0, "blocks of the pause became gaps");
+}
+
+/// The node starts empty after 150 blocks.
+fn starved_node_is_wiped() -> Scenario {
+    scenario(
         r#"
         nodes = 6
         blocks = 450
@@ -77,6 +90,90 @@ fn a_starved_node_that_lost_its_disk_gets_every_new_block_of_a_fast_chain() {
         group = [{ among = "all", city = "Paris" }, { among = "node:5", cores = 0.06 }]
         fault = [{ do = "kill", nodes = "node:5", disk = "empty", at_s = 10, for_s = 0.2 }]
         "#,
-    );
+    )
+}
+
+#[test]
+fn a_starved_node_that_lost_its_disk_gets_every_new_block_of_a_fast_chain() {
+    let wiped = starved_node_is_wiped();
     assert_held(&wiped, &play(&wiped, Arithmetic::Hollow, 1), &["arrives"]);
+}
+
+/// Open: see `journal/bugs/cp4-starved-follower-gives-up-blocks.md`.
+#[test]
+#[should_panic(expected = "some of the newest 64 became gaps")]
+fn it_gets_the_newest_64_of_the_earlier_blocks_too() {
+    assert_eq!(gaps_from(87, &starved_node_is_wiped()), 0, "some of the newest 64 became gaps");
+}
+
+/// Node 5 restarts on this `disk` after 18 blocks of 8 MiB. Soon after, it asks by hash for both blocks of a disputed height.
+fn by_hash_at_a_starved_node(disk: &str) -> Option<Verdict> {
+    let disputed = scenario(&format!(
+        r#"
+        seed = 8
+        nodes = 6
+        producers = 2
+        turn = 20
+        blocks = 21
+        warmup_s = 8
+        links.loss = 0.1
+        askers = "node:5"
+        group = [{{ among = "node:1", hostile = "equivocator" }}, {{ among = "node:5", cores = 0.06 }}]
+        fault = [{{ do = "kill", nodes = "node:5", disk = "{disk}", at_s = 35.5, for_s = 0.2 }}]
+        "#
+    ));
+    check::judge(play(&disputed, Arithmetic::Hollow, 1).records).verdict("by-hash")
+}
+
+/// Open: see `journal/bugs/cp6-by-hash-waits-behind-catch-up.md`.
+#[test]
+#[should_panic(expected = "the fetch waited behind catch-up")]
+fn a_starved_node_fetches_by_hash_in_time_while_it_catches_up() {
+    assert_eq!(by_hash_at_a_starved_node("intact"), Some(Verdict::Held));
+    let verdict = by_hash_at_a_starved_node("empty");
+    assert_eq!(verdict, Some(Verdict::Held), "the fetch waited behind catch-up");
+}
+
+/// How many heights from `first` on the last node reports as gaps.
+fn gaps_from(first: u64, scenario: &Scenario) -> usize {
+    let gaps = |fact| match fact {
+        Fact::Gap { node, from, to } if node as usize == scenario.nodes - 1 => {
+            (from.max(first)..=to).count()
+        }
+        _ => 0,
+    };
+    play(scenario, Arithmetic::Hollow, 1).records.into_iter().map(|record| gaps(record.fact)).sum()
+}
+
+/// Node 3 loses its disk after 135 blocks of a chain that has ten a second. Every link takes 105 ms each way.
+fn far_node_is_wiped(block_size: usize) -> Scenario {
+    let wiped = scenario(
+        r#"
+        nodes = 4
+        blocks = 400
+        warmup_s = 8
+        block_intervals_s = [0.1]
+        links = { loss = 0, detour_ms = 105, jitter_ms = 0 }
+        group = [{ among = "all", city = "Paris" }]
+        fault = [{ do = "kill", nodes = "node:3", disk = "empty", at_s = 13.5, for_s = 0.2 }]
+        "#,
+    );
+    Scenario { block_sizes: vec![block_size], ..wiped }
+}
+
+#[test]
+fn a_far_node_that_is_stopped_for_a_fifth_of_the_time_catches_up_with_a_fast_chain() {
+    let mut wiped = far_node_is_wiped(400_000);
+    wiped.faults.extend((0..41).map(|hiccup| Fault {
+        at_s: Some(14.2 + 0.6 * f64::from(hiccup)),
+        for_s: Some(0.12),
+        kind: FaultKind::Pause { nodes: "node:3".into() },
+    }));
+    assert_eq!(gaps_from(1, &wiped), 0, "blocks were pruned while they gave way");
+}
+
+#[test]
+fn a_far_node_catches_up_with_a_fast_chain_that_takes_a_quarter_of_its_line() {
+    let gaps = gaps_from(1, &far_node_is_wiped(1_000_000));
+    assert_eq!(gaps, 0, "blocks were pruned while they gave way");
 }
