@@ -329,10 +329,54 @@ fn assert_outages_cost_little(seeds: RangeInclusive<u64>, blocks: u64) {
     }
 }
 
-#[test]
-#[ignore = "takes a minute of CPU time; .ci/run includes it"]
-fn blocks_of_an_outage_go_down_the_trees_on_other_seeds_too() {
-    assert_outages_cost_little(31..=34, 10);
+mod blocks_of_an_outage_go_down_the_trees_on_other_seeds_too {
+    #[test]
+    #[ignore = "takes a minute of CPU time; .ci/run includes it"]
+    fn seeds_5_to_9() {
+        super::assert_outages_cost_little(5..=9, 10);
+    }
+
+    #[test]
+    #[ignore = "takes a minute of CPU time; .ci/run includes it"]
+    fn seeds_10_to_14() {
+        super::assert_outages_cost_little(10..=14, 10);
+    }
+
+    #[test]
+    #[ignore = "takes a minute of CPU time; .ci/run includes it"]
+    fn seeds_15_to_19() {
+        super::assert_outages_cost_little(15..=19, 10);
+    }
+
+    #[test]
+    #[ignore = "takes a minute of CPU time; .ci/run includes it"]
+    fn seeds_20_to_24() {
+        super::assert_outages_cost_little(20..=24, 10);
+    }
+
+    #[test]
+    #[ignore = "takes a minute of CPU time; .ci/run includes it"]
+    fn seeds_25_to_29() {
+        super::assert_outages_cost_little(25..=29, 10);
+    }
+
+    #[test]
+    #[ignore = "takes a minute of CPU time; .ci/run includes it"]
+    fn seeds_30_to_34() {
+        super::assert_outages_cost_little(30..=34, 10);
+    }
+
+    #[test]
+    #[ignore = "takes a minute of CPU time; .ci/run includes it"]
+    fn seeds_35_to_39() {
+        super::assert_outages_cost_little(35..=39, 10);
+    }
+
+    #[test]
+    #[ignore = "takes a minute of CPU time; .ci/run includes it"]
+    fn seeds_40_to_44() {
+        super::assert_outages_cost_little(40..=44, 10);
+    }
 }
 
 /// Open: see `journal/bugs/k08-cut-off-producer-is-not-busy.md`. The chain ends with the blocks that fell due

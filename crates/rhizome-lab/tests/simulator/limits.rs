@@ -285,6 +285,22 @@ fn a_delay_that_rises_under_load_makes_no_block_late() {
     assert_kept("on-time", &["detour"]);
 }
 
+/// See `journal/bugs/k05-wandering-delays-break-lean.md`.
+#[test]
+#[should_panic(expected = "broke lean")]
+fn a_delay_that_rises_under_load_is_lean() {
+    assert_kept("lean", &["detour"]);
+}
+
+/// See `journal/bugs/b174-slow-disks-and-long-runs.md`.
+#[test]
+#[should_panic(expected = "broke on-time")]
+fn a_node_whose_syncs_take_800_ms_is_on_time() {
+    let slow = "nodes = 8\nblocks = 6\nblock_sizes = [1000000]
+                group = [{ among = 'node:7', sync_ms = 800 }]";
+    assert_never_broken("on-time", [scenario(slow)]);
+}
+
 /// See `journal/bugs/j3-large-block-stands-still.md`.
 #[test]
 fn blocks_that_need_over_four_seconds_of_the_uplink_get_four_fifths_of_its_rate() {

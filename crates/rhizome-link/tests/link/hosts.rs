@@ -14,7 +14,8 @@ struct Process {
     node: usize,
     endpoint: Endpoint,
     addresses: Vec<SocketAddr>,
-    loses_runs: bool,
+    /// Its card loses segmented sends of more datagrams than this.
+    longest_run: usize,
     echoes: usize,
 }
 
@@ -58,7 +59,13 @@ impl Hosts {
         endpoint.enable_offload();
         endpoint.watch_for_twins(&[node as u8; 32], self.rng.random());
         let addresses = addresses.to_vec();
-        self.processes.push(Process { node, endpoint, addresses, loses_runs: false, echoes: 0 });
+        self.processes.push(Process {
+            node,
+            endpoint,
+            addresses,
+            longest_run: usize::MAX,
+            echoes: 0,
+        });
     }
 
     fn dial(&mut self, process: usize, node: usize) {
@@ -83,7 +90,7 @@ impl Hosts {
         for _ in 0..32 {
             let mut out = Vec::new();
             sender.endpoint.seal(self.now, id(1), Class::Bulk, &PAYLOAD, &mut out);
-            if !(sender.loses_runs && offload == Offload::Allowed) {
+            if !(sender.longest_run < 32 && offload == Offload::Allowed) {
                 self.in_flight.push((sender.addresses[0], route.remote, out));
             }
         }
@@ -114,7 +121,7 @@ impl Hosts {
     }
 
     fn collect(&mut self) {
-        for Process { endpoint, addresses, loses_runs, echoes, .. } in &mut self.processes {
+        for Process { endpoint, addresses, longest_run, echoes, .. } in &mut self.processes {
             endpoint.handle_timeout(self.now);
             while let Some(event) = endpoint.poll_event() {
                 *echoes += usize::from(matches!(event, Event::Echo { .. }));
@@ -123,7 +130,7 @@ impl Hosts {
             while let Some(sending) = endpoint.poll_sending(self.now, &mut out) {
                 let own = addresses.iter().find(|own| Some(own.ip()) == sending.route.local);
                 let (from, to) = (*own.unwrap_or(&addresses[0]), sending.route.remote);
-                if !(*loses_runs && sending.offload == Offload::Required) {
+                if out.len().div_ceil(sending.segment_size) <= *longest_run {
                     self.in_flight.extend(
                         out.chunks(sending.segment_size).map(|one| (from, to, one.to_vec())),
                     );
@@ -187,7 +194,7 @@ fn a_reply_leaves_from_the_address_that_its_request_came_to() {
 #[test]
 fn offload_is_used_only_once_tested_and_comes_back_with_the_card() {
     let mut hosts = Hosts::pair();
-    hosts.processes[0].loses_runs = true;
+    hosts.processes[0].longest_run = 1;
     hosts.dial(0, 1);
     for _ in 0..100 {
         hosts.run(ms(10));
@@ -195,7 +202,7 @@ fn offload_is_used_only_once_tested_and_comes_back_with_the_card() {
     }
     assert_eq!(hosts.offload(), (Some(Offload::Avoided), 1));
     assert_eq!(hosts.way(1, 0).unwrap().1, Offload::Allowed, "the other card is sound");
-    hosts.processes[0].loses_runs = false;
+    hosts.processes[0].longest_run = usize::MAX;
     hosts.run(ms(31_000));
     assert_eq!(hosts.offload(), (Some(Offload::Allowed), 0));
 }
@@ -206,12 +213,27 @@ fn offload_that_breaks_under_load_is_given_up_after_the_first_lost_run() {
     hosts.dial(0, 1);
     hosts.run(ms(3000));
     assert_eq!(hosts.offload(), (Some(Offload::Allowed), 0));
-    hosts.processes[0].loses_runs = true;
+    hosts.processes[0].longest_run = 1;
     hosts.send_run();
     hosts.run(ms(300));
     assert_eq!(hosts.offload().0, Some(Offload::Avoided));
     hosts.run(ms(2000));
     assert_eq!(hosts.offload(), (Some(Offload::Avoided), 1));
+}
+
+/// Open: see `journal/bugs/b174-slow-disks-and-long-runs.md`.
+#[test]
+#[should_panic(expected = "long runs are still sent")]
+fn offload_that_loses_only_long_runs_is_given_up() {
+    let mut hosts = Hosts::pair();
+    hosts.processes[0].longest_run = 4;
+    hosts.dial(0, 1);
+    hosts.run(ms(3000));
+    for _ in 0..10 {
+        hosts.send_run();
+        hosts.run(ms(1000));
+    }
+    assert_eq!(hosts.offload(), (Some(Offload::Avoided), 1), "long runs are still sent");
 }
 
 #[test]
