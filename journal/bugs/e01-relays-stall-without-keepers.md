@@ -19,3 +19,5 @@ It plays mix 348. Mix 243 no longer shows the fault: a third of its members are 
 **Cost.** None.
 
 **Still open.** The case in which most witnesses have no position. The nodes catch up once enough keepers are back. Give relays the position or a clock, or widen the horizon to the longest outage.
+
+[Eleven more mixes](late-mixes-of-the-sixth-edition.md) are late at the horizon.

@@ -21,3 +21,5 @@ Taking the wander from the baselines failed too, since those stand still while t
 Half of a node's neighbours together can feign that. Jitter in one direction alone is not allowed for, because it looks like other traffic on the node's own line.
 
 **Still open.** On real processes, where delays swing slowly, nodes received 1.48 times the blocks. Where that [begins under load](rising-delay-cuts-the-downlink.md) they received 1.8 times, as before the fix. That entry has the test.
+
+`a_delay_that_rises_under_load_is_lean`, in `limits.rs` too, is expected to fail: the median node receives 1.42 times the blocks (simulated).

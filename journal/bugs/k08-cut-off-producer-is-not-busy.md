@@ -17,8 +17,10 @@ seed the producer also sent 3.46 times the blocks, where the test allows 3.0.
 **Still open.** On seeds 25 to 44 `stable` holds. On one of them the producer still sends 3.18 times the blocks, where the test allows 3.0. That costs traffic only.
 One run of that seed was traced, in which it sent 2.76 times. The producer sends its waiting block again 0.4 s after its first link is back, when it has six of its twelve neighbours.
 That block and the next two then get 37 to 64 parity generations on demand, of 205 sources, and the block that the outage cut short is sent twice.
-Waiting for the trees to settle should save that parity, but would make late blocks later still, so it was not built.
+Waiting for the trees to settle should save that parity, but makes late blocks later still. It was tried, by sending no block again while all links are under 1.5 s old.
+With six blocks, seeds 31 to 34 then sent 2.98, 2.76, 3.03 and 2.46 times the blocks, in place of 3.39, 3.06, 2.83 and 2.74, and the slowest delivery took 0.8 to 1.0 s longer (simulated). So it was left out.
 
 At `5781cff5` all of seeds 5 to 44 stay within the limits, but by chance: the cause is still there. Seed 31 sends the block again with four neighbours, releases all 64 parity generations for it, and begins 718 copies of its generations in all.
 With ten blocks seeds 31 to 38 send 2.36 to 2.80 times the blocks. With six, so that the chain ends with those that fell due during the outage, they send 2.73 to 3.39 times, and seeds 31 and 32 exceed the limit.
-So `blocks_of_an_outage_go_down_the_trees_before_those_have_settled` plays six and is expected to fail, and `blocks_of_an_outage_go_down_the_trees_on_other_seeds_too` holds seeds 31 to 34 to the limits with ten.
+So `blocks_of_an_outage_go_down_the_trees_before_those_have_settled` plays six and is expected to fail, and `blocks_of_an_outage_go_down_the_trees_on_other_seeds_too` holds seeds 5 to 44 to the limits with ten.
+Seeds 45 to 80 keep them too, at up to 2.83, so no seed is known on which ten blocks could be expected to fail.

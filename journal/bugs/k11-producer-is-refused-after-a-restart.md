@@ -14,3 +14,7 @@
 
 **Still open.** A larger block that is put again still gives way, since a node cannot tell it from any other that it has missed.
 `a_large_block_that_is_put_again_is_on_time_at_nodes_that_have_restarted` plays that mix with blocks of 1 MiB, and is expected to fail.
+
+Letting 256 generations go without giving way, in place of 8, left that test's p99 at 1,783 ms, and at 2,055 on the next seed (simulated).
+In both runs the late block waited 1.0 and 1.4 s for its turn, behind its producer's backlog. So that test now shows [K7](k07-backlog-after-a-pause-is-late.md), and none shows the giving way alone.
+[Partitions of crowded machines](late-on-busy-machines.md) seem to show the case, with waits of up to 10 s.

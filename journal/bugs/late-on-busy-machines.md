@@ -30,3 +30,17 @@ After a partition, [catching up takes the cores](../starved-catch-up.md) that li
 **Cost.** None.
 
 **Still open.** Nodes that share cores deliver late. Give each node the cores that [the guide](../../docs/operating.md) asks for.
+
+**A partition of 22 s, on a fifth of a core each.** Sixty simulated nodes, two of them hostile, had 20 blocks at 30 % loss, with North America cut off from 6.3 s on. The aim was 300 nodes, but that run did not end in five minutes.
+
+| Seed | `catch-up`, the slowest | `recovers` | `on-time`, p99 |
+|---|--:|---|--:|
+| 8101 | 14.2 s | **1,954 ms** | **7.2 s** |
+| 8102 | 14.2 s | **2,025 ms** | **6.0 s** |
+| 8103 | 16.1 s | **2,036 ms** | **7.1 s** |
+| 8104 | 16.8 s | 1,407 ms | **9.9 s** |
+| 8105 | 16.9 s | 1,242 ms | **9.8 s** |
+
+On the first seed the last block was late while 48 nodes lost 70 % of their time to late timers, and up to seven blocks came at once: catch-up still takes the cores.
+The waits of 6 to 10 s are of blocks that were published during the partition. On seed 8104 the cut-off nodes had block 8 after 30 s, by catch-up, and the checker counts 10.
+By those times the client had put it again after the heal, which is [K11](k11-producer-is-refused-after-a-restart.md)'s open case. Nothing was tried.

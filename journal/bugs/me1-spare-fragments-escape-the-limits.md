@@ -13,9 +13,12 @@ Spares cover no more than the loss that the link shows while the node is idle. N
 |---|--:|--:|
 | Simulated: the busiest second under a ceiling of 40 Mbit/s, three seeds | 52 to 53 | 39 to 41 |
 | Simulated: the queue's drops, three seeds | 30, 31, 93 % | 29, 30, 30 % |
+| Real: the busiest second under that ceiling, one run | 48 | 39 |
+| Real: the queue's drops, two runs | 66, 70 % | 36, 40 % |
+| Real: the slowest block behind that queue | 9.5, 10.5 s | 2.7, 2.8 s |
 
-Without fragments that queue drops 27 to 31 % too (simulated).
+Without fragments that queue drops 27 to 31 % too (simulated). The real runs were on an overloaded machine.
 
 **Test.** `spare_fragments_count_against_a_downlinks_ceiling` and `a_queues_drops_bring_no_spare_fragments` in `crates/rhizome-mesh/tests/mesh/streams/limits.rs`.
 
-**Cost.** A receiver decrypts the spares that it does not need, in order to count them. Under the ceiling a block takes about 0.4 s longer (simulated), since the ceiling now holds.
+**Cost.** A receiver decrypts the spares that it does not need, in order to count them. Under the ceiling a block takes about 0.4 s longer in simulation and 0.6 s on real processes, since the ceiling now holds.

@@ -26,3 +26,13 @@ On one of the others, at 1.63, the producer penalises its good neighbours for ta
 The producer held the *arrival* of their feedback against its deadline of 1,250 ms, and two of the three were far from it. So the block stayed in the window for 3.7 s.
 Each later turn made up only 0.2 s of that wait, and the host's pause after a refused call lost it again.
 The producer now subtracts half a round trip, up to 250 ms. Simulated, the seed's p99 is 1,294 ms. A block that really takes over 1,250 ms at all good nodes but one still makes those after it late.
+
+**Seed 51, before 0.5.0.** Of seeds 18 to 70, that one breaks `on-time`, at 3,053 ms, and ten break `lean` (simulated). The producer takes the queues of its six slow neighbours for its own. While it offered only 19 to 44 Mbit/s it cut its uplink from 260 to 148, and then to 54.
+So the good nodes had block 3 after 1,398 to 1,432 ms: on time, but after the 1,250 that let a block leave the window. Block 4 then waited 2.3 s for its turn, and later ones inherited the wait.
+
+| Tried, simulated | Result |
+|---|---|
+| A neighbour is on time until 1,500 ms, in `Spread::record` | Seed 51 holds, at 1,432 ms. Seeds 20, 26 and 50 keep their p99. |
+| No neighbour is served last for taking too much | `lean` on seed 53 falls from 1.56 to 1.36. Seeds 20 and 50 stay at 1.61 and 1.63, so they have another cause. |
+
+Neither is in 0.5.0. The first leaves the false cuts, and opens the window of overloaded meshes too, where `stable` was not measured. The second gives up a guard against greedy peers.

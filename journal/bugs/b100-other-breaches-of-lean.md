@@ -1,0 +1,16 @@
+# B100. Nodes have received over 1.4 times the blocks in six other settings
+
+**Status:** open. **Found by:** a reading of the journal.
+
+**How it showed.** Nodes received 1.49 times the blocks among 300 with many proposers, 1.60 with small fast blocks, 1.50 behind a shared ocean path, 1.47 as [two busy nodes](n07-sole-neighbour-gets-all-parity.md), 1.45 [beside BBR](bbr-flow-starves-a-producer.md), and 30 % more on a narrow MTU.
+
+Two were simulated again before 0.5.0. With 256 KiB every 14 ms among 16 nodes at 20 % loss, the median node receives 1.48 and 1.54 on two seeds, but that load is outside the envelope, so no promise breaks.
+Four blocks of `scenarios/internet/ocean-500-bbr.toml` keep `lean`, at 1.36 on one seed.
+
+**Cause.** Untraced.
+
+**Fix.** None was tried.
+
+**Test.** None, since neither of those runs breaks `lean`.
+
+**Cost.** None.
