@@ -18,6 +18,7 @@ Spares cover no more than the loss that the link shows while the node is idle. N
 | Real: the slowest block behind that queue | 9.5, 10.5 s | 2.7, 2.8 s |
 
 Without fragments that queue drops 27 to 31 % too (simulated). The real runs were on an overloaded machine.
+J7's case passed on real processes, at 0.5 to 0.8 s. In three earlier runs it was late, but so were the node on a wide path and the code before this fix.
 
 **Test.** `spare_fragments_count_against_a_downlinks_ceiling` and `a_queues_drops_bring_no_spare_fragments` in `crates/rhizome-mesh/tests/mesh/streams/limits.rs`.
 
