@@ -42,7 +42,7 @@ Our first version waited ten seconds on a fast chain, for blocks that the source
 ## What a return leaves in doubt
 
 A returning witness hears most of the others, which may not settle a block that few hold. Our first rules decided at once and for good, and testers broke both ways: a block that was left out [was the winner](bugs/wt1-restored-witnesses-vouch-for-the-loser.md), and one that was inherited [was a stray](bugs/ka2-inherited-stray-shuts-out-a-block.md).
-So the survey now goes on while the witness serves, for those heights alone. Further answers make it inherit a block that it had put off, or forget one that had no quorum.
+So the survey now goes on while the witness serves, for those heights alone. Further answers make it inherit a block that it had put off, or forget one that had no quorum. A denial [counts from the start on](bugs/kd6-second-heir-keeps-a-stray.md), whatever its witness names later.
 
 To stay out of office meanwhile would stop a chain of four whenever one is down and another restarts. We also tried to rank a height's blocks, and let the likeliest get receipts. Among three, the loser that a restored witness had just delivered then outranked the winner. So any inherited rival now withholds the receipt.
 

@@ -275,3 +275,20 @@ fn a_block_that_all_witnesses_of_a_refounding_have_stored_is_spare() {
     assert!([1, 4, 5].iter().all(|&node| net.nodes[node].disk.blocks.contains_key(&1)));
     assert!(net.nodes[0].disk.abandoned[&1], "only an operator can remove it");
 }
+
+/// Open: see `journal/bugs/nc1-refounding-abandons-stored-blocks.md`.
+#[test]
+#[should_panic = "only an operator can remove it"]
+fn so_is_a_confirmed_one_that_its_producer_has_fetched_after_a_lost_disk() {
+    let mut net = running(4, staked(4, 0..4));
+    confirm_all(&mut net, [1]);
+    net.reload(&refounded(staked(4, 0..4), 1));
+    net.run(20_000);
+    net.wipe(0);
+    net.start(0);
+    net.run(120_000);
+    assert!(
+        net.nodes[0].disk.abandoned.values().all(|&is_spare| is_spare),
+        "only an operator can remove it"
+    );
+}
