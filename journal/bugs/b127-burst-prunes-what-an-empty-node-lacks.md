@@ -8,9 +8,22 @@ That was one run of ten real processes with three producers, at 20 % loss and on
 **Cause.** The window counts blocks, so small ones push large ones out faster than those can be fetched. Only 32 MiB of pruned blocks [linger](../lingering.md).
 The 60 s of `catch-up` are promised for one block in 2 s, so this load is outside the envelope. No gap is silent.
 
-**Fix.** None was tried. Holders would have to keep more for a neighbour that is catching up, on disk or in memory, and both have a promised bound.
+Two bounds meet. The holders prune the large blocks. And the node's own disk fills with 158 newer files, so its watermark passes the large ones even while they are on offer.
 
-**Test.** `so_it_does_during_a_burst_of_small_blocks` in `crates/rhizome-lab/tests/control_plane/returning.rs` is expected to fail: simulated, the node lacks 53 of 64. The test before it has the same node without the burst.
+**Fix.** None. We tried to lift both bounds, simulated, with the test's burst. A *straggler* is an old block for which newer ones wait in memory. Today it has at most 256 KiB, and they wait for at most 12 s.
+
+| Change | Lacked, of 64 | The latest small block, behind a holder |
+|---|--:|--:|
+| None | 52 | 0.1 s |
+| 128 MiB linger | 52 | 0.1 s |
+| A straggler may have any size | 43 | 6 s |
+| That, and the wait is 60 s | 21 | 15 s |
+| That, and 64 MiB linger | 0 | 25 s |
+
+The last row passes the test, but we did not keep it. It holds live blocks back for 25 s, and bounds neither their size nor their memory. It also moves the limit only to 64 MiB: the run that showed the bug had 135 MiB, and 64 of the largest promised blocks are 512 MiB.
+A cure needs a disk that is bounded by bytes and not by 160 files, at both ends.
+
+**Test.** `so_it_does_during_a_burst_of_small_blocks` in `crates/rhizome-lab/tests/control_plane/returning.rs` is expected to fail: simulated, the node lacks 52 of 64. The test before it has the same node without the burst.
 `audit/streams.py` can break *catch_up* for this reason.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # CP2. At a node that is short of CPU, live blocks wait behind catch-up
 
-**Status:** fixed. **Found by:** the outside tester of nodes that are short of CPU, on real processes of 0.4.0.
+**Status:** partly fixed. **Found by:** the outside tester of nodes that are short of CPU, on real processes of 0.4.0.
 
 **How it showed.** A member shared its core with about 20 busy loops, got 8 MiB every 2 s at 10 % loss, and lost its disk. Its median live block then took 8 to 18 s. With its disk kept, that was 1.0 to 1.4 s.
 
@@ -19,3 +19,6 @@
 **Test.** `a_node_that_is_short_of_cpu_gets_live_blocks_on_time_while_it_catches_up` in `crates/rhizome-lab/tests/simulator/limits.rs`. Simulated on 0.08 cores, the p99 was 3.9 to 4.6 s. A block alone takes 1.3 s there.
 
 **Cost.** A starved node catches up more slowly. The test's node makes up 24 blocks of 8 MiB in 58 s, where it took 52 s with the first three rules. Where blocks come at uneven times, the fourth rule gains nothing.
+
+**Still open.** The test's scenario holds `recovers` on only 13 of 20 fresh seeds, and every promise on 7. Of the seven that broke `recovers` we read five, where the slowest block took 1.6 to 1.9 s. On three, the node also lacked up to 4 blocks after 60 s, which breaks `catch-up`.
+Part of that is the plain cost of a block on 0.08 cores. With the disk kept, two of those seeds still broke `on-time`, at 1.56 and 1.58 s, but held `recovers`. `it_gets_them_on_time_on_other_seeds_too` is expected to fail.

@@ -22,7 +22,7 @@ The rules for starved nodes made that worse, but the cause is older. Simulated, 
 Before that, on real processes, the fetcher's rules off left 21 gaps of 24, and 1 with the repeats restored too. Applying the rules only once stalls take a quarter of the time left 0, 11 and 22.
 
 **Test.** `a_far_node_that_is_stopped_for_a_fifth_of_the_time_catches_up_with_a_fast_chain` and `a_far_node_catches_up_with_a_fast_chain_that_takes_a_quarter_of_its_line` in `crates/rhizome-lab/tests/simulator/crowding.rs`.
-On real processes, on a machine whose cores were full, the first one's faults with blocks of 9 bytes to 1.2 MB gave 15 and 31 gaps before the fix, and none with it.
+On real processes, on a machine whose cores were full, the first one's faults with blocks of 9 bytes to 1.2 MB gave 15, 31 and 0 gaps before the fix, and none in two runs with it.
 
 **Cost.** Simulated, CP4's node has about 60 gaps for 52, and as many as before among the newest 64.
 

@@ -311,14 +311,24 @@ fn blocks_that_need_over_four_seconds_of_the_uplink_get_four_fifths_of_its_rate(
     assert_never_broken("stable", on_seeds_up_to(3, large));
 }
 
-#[test]
-fn a_node_that_is_short_of_cpu_gets_live_blocks_on_time_while_it_catches_up() {
-    let wiped = scenario(
+fn starved_node_is_wiped() -> Scenario {
+    scenario(
         "nodes = 5\nblocks = 40\nwarmup_s = 8\nlinks.loss = 0.1
          group = [{ among = 'node:4', cores = 0.08 }]
          fault = [{ do = 'kill', nodes = 'node:4', disk = 'empty', at_s = 49.5, for_s = 0.2 }]",
-    );
-    assert_never_broken("recovers", on_seeds_up_to(3, wiped));
+    )
+}
+
+#[test]
+fn a_node_that_is_short_of_cpu_gets_live_blocks_on_time_while_it_catches_up() {
+    assert_never_broken("recovers", on_seeds_up_to(3, starved_node_is_wiped()));
+}
+
+/// Open: see `journal/bugs/cp2-catch-up-starves-live-blocks.md`.
+#[test]
+#[should_panic(expected = "broke recovers")]
+fn it_gets_them_on_time_on_other_seeds_too() {
+    assert_never_broken("recovers", [Scenario { seed: 5, ..starved_node_is_wiped() }]);
 }
 
 #[test]
