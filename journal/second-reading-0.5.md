@@ -144,3 +144,13 @@ The real tests ran in debug builds, at a load of 90 to 180 on 32 cores.
 | B157 | Not cured: a frozen node must not deny a block, and a second try would ease the test. It passed 15 of 15 runs. |
 | B158 | Cured: ports are reserved, and `syncs` waits for its nodes to stop. It passed 15 of 15 runs. |
 | B159 | Each commit names a cause in its test, and removes it. `a_cancelled_block_leaves_*` and `a_block_that_nobody_offers_*` passed 15 of 15 runs, and `a_node_with_no_file_left_*` 10 of 10. The others were not run. |
+
+### Leads
+
+| Id | Result |
+|---|---|
+| B161 | 200 fresh roster mixes and 100 wide ones passed, from seed 880000. A run of 800 more was ended by its time limit, with no verdict. |
+| B164 | [7 of 150 fresh fault mixes](bugs/b164-fresh-fault-mixes-are-late.md) broke `on-time` or `ready`, and 5 did in 0.4.0. |
+| B172 | `a_node_without_room_says_so_*` fills `MAX_SEARCHES`. No mutants were run. |
+
+The other leads were not tried.

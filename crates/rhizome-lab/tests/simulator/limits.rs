@@ -177,6 +177,14 @@ fn mixes_with_policers_and_shared_lines_are_polite() {
     assert_never_broken("polite", (9300001..=9300040).map(|seed| fault_mix(Edition::Third, seed)));
 }
 
+/// See `journal/bugs/b164-fresh-fault-mixes-are-late.md`.
+#[test]
+#[should_panic(expected = "broke on-time")]
+fn fresh_mixes_of_the_sixth_edition_are_on_time() {
+    let seeds = [8800074, 8800130, 8800143, 8800031];
+    assert_never_broken("on-time", seeds.map(|seed| fault_mix(Edition::Sixth, seed)));
+}
+
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
 fn an_honest_producer_is_not_refused_after_a_restart() {
