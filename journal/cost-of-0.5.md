@@ -1,6 +1,6 @@
 # What the fixes of 0.5.0 cost
 
-**Among 40 real nodes with no fault, three runs of each build show no difference in time or traffic.** A node takes about 1 MiB more memory. The price is in availability, and in steps for the operator.
+**Among 40 real nodes with no fault, three runs of each build show no difference in time or traffic.** A node takes 1 to 9 MiB more memory. The price is in availability, and in steps for the operator.
 
 ## Forty real nodes
 
@@ -24,6 +24,21 @@ No run broke a promise or lacked a delivery, and the devnet gave no warning.
 - **The median p99 rose by 16 ms,** and two of three runs were above all of 0.4.0's. The third was below all of them, and the worst had a crowded host. So a loss of up to about 20 ms is neither shown nor ruled out.
 - **Memory rose by 1.4 MiB,** with ranges that do not overlap.
 - A run lasts 35 s with ten blocks, so it shows nothing of a full window, such as the reading of stored blocks once a minute. It does not time the 201.
+
+## The default devnet
+
+`rhizome devnet` of each installed binary, in turns on another such machine: 24 nodes, a polluter, and a node that loses its disk. 0.5.0 is `f3298900` here. No run broke a promise.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| p50, ms | 579; 578; 567 | 579; 570; 593 |
+| p99 | 718; 705; 713 | 692; 680; 722 |
+| CPU a block, ms | 255; 248; 238 | 235; 228; 263 |
+| Memory, MiB | 84; 84; 85 | 93; 93; 93 |
+| The emptied node's catch-up, s | 3.6; 3.6; 3.6 | 3.6; 3.4; 3.6 |
+
+**The median node takes 9 MiB more here,** which we did not trace. In the last run of 0.5.0 the host was crowded, and the devnet warned of that.
+On 20 cores that other programs kept full, three more runs of 0.5.0 broke `on-time` and `recovers`, with a p99 of 2.0 to 8.4 s. 0.4.0 did not run there.
 
 ## What a healthy run does not show
 
