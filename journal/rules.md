@@ -120,7 +120,7 @@ A block of 8 MiB has about 205 source generations.
 | K3 | A header waits if it is over 16 heights beyond the position, which is the highest entered height (K10). Blocks at heights that are not entered share 128 places, and 64 more if early, besides each producer's share of 320. At most 64 are early, besides one of each producer. Those below the position are let in from the newest down. Entered ones above the host's position have 192, and then the node is not ready. A header that is let in more than 1.5 s after its publication is not live. | `isolated`; [position] |
 | K4 | A node keeps the newest 128 entered blocks that the roster owns, up to its host's position if it has a host. Those that are not entered count too, but for those of the producers with a third of the stake that have most, in each run of heights with the same producers. Up to 32 more stay while this node or a neighbour is still to get them, or for 2 s. With one producer only 30 stay for those 2 s, and none if `retain_blocks` is under 64. A height that leaves undelivered is a final `gap`. | the watermark; [watermark] |
 | K5 | Catch-up fetches up to 12 blocks or 64 MiB at once, besides live ones, and as many again that most neighbours offer. A block of under 4 generations counts in part, and 24 may be open for one that is about to be pruned. It fetches without parity, from whoever lists them. If half as many neighbours lack a block as hold it, the node exchanges it with those too. They divide its generations by their ids, and each takes its own parts of all open blocks from the holders before any other part. It does not wait to be synced, so its order holds only among the headers that have come (K1). The producer with the fewest failures goes first. Then come those that are 24 or more beyond the window (K4), or at all beyond it if the downlink is under 4 times as fast as the chain, or 3 s and at most 64 blocks from being pruned, then the newest 64 entered ones from the position down, those above it, those between that are not entered, and the rest from the oldest up. | `catch-up` |
-| K6 | Catch-up withdraws its requests for a block that is wanted by hash, or for a live one under 1.5 s old that lacks over a fifth. It does so for at most 3 s on end, and three quarters of the time. A block that was live here and has waited 1.5 s for cores (R8) never gives way, nor do the first others that lack 8 generations or fewer together. Nor does one that is about to be pruned, on a chain of over a block a second, while live ones take under 1 s. [A starved node](starved-catch-up.md) pulls about 64 generations at once, and leaves 3 ms between background bursts. | `on-time`, `catch-up`; [repair] |
+| K6 | Catch-up withdraws its requests for a block that is wanted by hash, or for a live one under 1.5 s old that lacks over a fifth. It does so for at most 3 s on end, and three quarters of the time. A block that was live here and has waited 1.5 s for cores (R8) never gives way, nor do the first others that lack 8 generations or fewer together. Nor does one that is about to be pruned, at a starved node on a chain of over a block a second, while live ones take under 1 s. [A starved node](starved-catch-up.md) pulls about 64 generations at once, and leaves 3 ms between background bursts. | `on-time`, `catch-up`; [repair] |
 | K7 | An attempt ends after 4 s without progress, not counting its wait for a window (R14), or 30 s if part is here and a peer has the rest. The next follows after 250 ms, doubling to 16 s, or at once on a new offer. One that takes 10 times as long as 64 MiB should, and at least 8 s, gives way to another producer's block. | `catch-up`, `stable`; [slow-nodes] |
 | K8 | A node is *ready* when it is synced, is up to date as of under 5 s ago (K12), and has the newest 64 blocks on offer. One that has failed twice, or is overdue (K7), counts only if most neighbours offer it and it has no rival. Among several producers so does any, while a quorum of settled members agree. It is not ready while most neighbours hold a block whose header it has not seen, or that is beyond its horizon and within their position. | `catch-up` |
 | K9 | Memory holds 48 blocks and 160 MiB, besides up to 192 that the disk is storing. A block counts as a quarter for each 8 generations, up to a whole, and a producer's only block as a quarter. The producer with the most makes room, stored blocks first. In place of an unfinished block goes the stored one that is longest unused, while stored ones are a third in number and bytes. Blocks that are there only by hash count as one producer's, and go first beyond 80 MiB. A stored block leaves when it is 1.5 s unused, and no longer live or one of over 48. The disk is read for 4 blocks at once, besides one for each neighbour that has none, and 8 a second for a neighbour. | `isolated`; [starvation] |

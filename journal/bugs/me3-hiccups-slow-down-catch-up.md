@@ -1,13 +1,13 @@
 # ME3. A node with hiccups catches up more slowly, and can get gaps
 
-**Status:** fixed, for the gaps. **Found by:** a tester of [CP2](cp2-catch-up-starves-live-blocks.md)'s fix, on real processes.
+**Status:** partly fixed. **Found by:** a tester of [CP2](cp2-catch-up-starves-live-blocks.md)'s fix, on real processes.
 
 **How it showed.** A wiped node was stopped for 120 ms in every 600, on a chain of ten blocks a second. It had the newest 64 after 8.6 and 11.1 s, and in a third run got 13 gaps. Before the fix it took 5.3 to 7.4 s, with no gap. At 105 ms each way it got 22 to 25 gaps in three runs, and none before.
 
 **Cause.** Missed blocks give way to live ones, even if they are about to be pruned. On a fast chain there is nearly always a live one, and on a far link each withdrawn request costs a round trip.
 The rules for starved nodes made that worse, but the cause is older. Simulated, with those rules off, the node still had 26 gaps for 50. With no hiccup at all and blocks of 1 MB, it had 82.
 
-**Fix.** Where live blocks are under 1 s apart, a block that is about to be pruned does not give way to them. It does while one has taken over 1 s, or a block is sought by hash. Windows under 64 are left as they were.
+**Fix.** Where live blocks are under 1 s apart, a starved node's block that is about to be pruned does not give way to them. It does while one has taken over 1 s, or a block is sought by hash. Windows under 64 are left as they were.
 
 **What failed,** simulated, with blocks of 400 kB at 105 ms. With no change there were 50 gaps, and with the fix there are none.
 
@@ -21,10 +21,13 @@ The rules for starved nodes made that worse, but the cause is older. Simulated, 
 
 Before that, on real processes, the fetcher's rules off left 21 gaps of 24, and 1 with the repeats restored too. Applying the rules only once stalls take a quarter of the time left 0, 11 and 22.
 
-**Test.** `a_far_node_that_is_stopped_for_a_fifth_of_the_time_catches_up_with_a_fast_chain` and `a_far_node_catches_up_with_a_fast_chain_that_takes_a_quarter_of_its_line` in `crates/rhizome-lab/tests/simulator/crowding.rs`.
-On real processes, on a machine whose cores were full, the first one's faults with blocks of 9 bytes to 1.2 MB gave 15, 31 and 0 gaps before the fix, and none in two runs with it.
+**Test.** `a_far_node_that_is_stopped_for_a_fifth_of_the_time_catches_up_with_a_fast_chain` in `crates/rhizome-lab/tests/simulator/crowding.rs`.
+On real processes, on a machine whose cores were full, its faults with blocks of 9 bytes to 1.2 MB gave 15, 31, 0 and 0 gaps before the fix. Three runs had none with a build that applied it to all nodes, starved or not. So had two with the fix as it is, but beside them the earlier build had none either. So real processes neither confirm nor refute it.
 
 **Cost.** Simulated, CP4's node has about 60 gaps for 52, and as many as before among the newest 64.
 
 **Still open.** A node with hiccups still counts as starved, and catches up more slowly for it. A holder forgets the request that made it read a block from its disk, so that block waits for a repeat, which such a node puts off by 200 ms.
-Simulated, a node that is stopped for half of the time has 17 gaps with blocks of 400 kB, where it had 88.
+Simulated, a node that is stopped for half of the time had 17 gaps with blocks of 400 kB in that build, and 88 before.
+
+A far node that is not starved still gets its 82 gaps, so `a_far_node_catches_up_with_a_fast_chain_that_takes_a_quarter_of_its_line` is expected to fail. With the fix at all nodes it had none.
+But then the watermark in `the_slowest_witness_is_heard_while_a_fast_chain_goes_on` still waited at the end of the run. We did not trace that, and a starved node may meet it.
