@@ -40,6 +40,18 @@ No run broke a promise or lacked a delivery, and the devnet gave no warning.
 **The median node takes 9 MiB more here,** which we did not trace. In the last run of 0.5.0 the host was crowded, and the devnet warned of that.
 On 20 cores that other programs kept full, three more runs of 0.5.0 broke `on-time` and `recovers`, with a p99 of 2.0 to 8.4 s. 0.4.0 did not run there.
 
+## 3,000 simulated nodes
+
+The first two builds, by [the manual's command](../docs/testing.md#against-earlier-versions). Each run took 44 to 49 core-minutes, so there are only two seeds. Each cell has 0.4.0, and then 0.5.0.
+
+| Producer | p50, ms | p99 | max | Received | Sent | Datagrams received | Datagrams sent |
+|---|---|---|---|---|---|---|---|
+| Frankfurt | 580 → 580 | 668 → 680 | 693 → 743 | 1.32 → 1.31 | 1.96 → 1.95 | 8,553 → 8,483 | 12,690 → 12,587 |
+| Singapore | 670 → 675 | 741 → 751 | 863 → 857 | 1.32 → 1.32 | 1.94 → 1.90 | 8,594 → 8,569 | 12,613 → 12,361 |
+
+The p99 rose by 12 and 10 ms, which is less than a reshuffle can move it. Datagrams fell by up to 2 %. No delivery was missing.
+**0.5.0 broke `neighbours` on both seeds, and 0.4.0 only on Singapore's.** We did not trace that. It may be [the open bug](bugs/k09-more-than-twelve-peers.md) on another draw.
+
 ## What a healthy run does not show
 
 Each bug's file has its own cost. These are the largest, and most were not timed.
