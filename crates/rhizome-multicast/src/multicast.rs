@@ -485,11 +485,6 @@ impl<B: Backend> Multicast<B> {
             self.overlay.set_grant(peer, grant);
             self.overlay.set_congested(peer, self.around.congestion.is_uplink_congested(now));
         }
-        for (slot, neighbour) in self.around.neighbours.iter() {
-            if neighbour.link.path.fragmented_out > 0 {
-                self.overlay.set_random_loss(neighbour.id, congestion.random_loss(slot).1);
-            }
-        }
         self.out.uplink.set_rates(
             now,
             self.around.congestion.pacing_rate(),

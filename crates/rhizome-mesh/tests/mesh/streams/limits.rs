@@ -224,3 +224,16 @@ fn a_queues_drops_bring_no_spare_fragments() {
         assert!(tenths <= 80, "the blocks pile up, on seed {seed}");
     }
 }
+
+/// See `journal/bugs/ne1-spares-ignore-loss-that-begins-under-load.md`.
+#[test]
+fn spare_fragments_follow_a_loss_that_begins_while_blocks_flow() {
+    let mut net = Net::with(JUMBO);
+    for height in 1..=100 {
+        net.setup.loss = if height > 20 { 0.3 } else { 0.0 };
+        net.publish(PRODUCER, Height(height), &block(height, 256 << 10));
+        net.run(100);
+    }
+    net.run(ON_TIME_MS);
+    assert_eq!(net.hosts[FAR].delivered.len(), 100);
+}

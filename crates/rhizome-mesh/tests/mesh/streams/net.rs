@@ -87,7 +87,7 @@ pub struct Net {
     pub dropped: usize,
     /// When that queue will be empty, in microseconds.
     drained_at: u64,
-    setup: Setup,
+    pub setup: Setup,
     ms: u64,
     rng: SmallRng,
     in_flight: VecDeque<(u64, usize, usize, Vec<u8>)>,
