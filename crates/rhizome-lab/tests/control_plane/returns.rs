@@ -244,6 +244,13 @@ fn nor_does_one_that_a_second_witness_has_inherited_from_it() {
     restart_beside_a_stray(&[2, 1]);
 }
 
+/// Open: see `journal/bugs/kd6-second-heir-keeps-a-stray.md`.
+#[test]
+#[should_panic = "it is refused"]
+fn nor_does_it_after_the_first_heir_has_restarted_again() {
+    restart_beside_a_stray(&[2, 1, 2]);
+}
+
 fn restart_beside_a_stray(nodes: &[usize]) {
     let mut all = members(4, 2);
     all.iter_mut().zip([20, 20, 40, 20]).for_each(|(member, stake)| member.stake = stake);
@@ -512,7 +519,9 @@ fn long_windows_that_are_restored_after_short_ones_during_a_probation_lose_nothi
 
 #[test]
 fn short_windows_that_are_replaced_in_turn_keep_all_that_a_probation_keeps() {
-    for is_empty in [false, true] {
+    for (is_empty, verdict) in
+        [(false, Admission::Relay), (true, Admission::Relay), (false, Admission::Later)]
+    {
         let mut all = members(5, 1);
         all[0].stake = 0;
         let mut net = Net::new(5, roster(all, Schedule::Any));
@@ -527,9 +536,35 @@ fn short_windows_that_are_replaced_in_turn_keep_all_that_a_probation_keeps() {
         for (node, backup) in backups {
             net.nodes[node].disk = if is_empty { Default::default() } else { backup };
             net.start(node);
+            judge(&mut net, node, verdict);
             assert!(net.run_until(90_000, |net| is_healthy(net, node)));
+            judge(&mut net, node, Admission::Relay);
             let lacked = names.iter().filter(|&&name| !net.nodes[node].disk.has_file(name));
-            assert_eq!(lacked.count(), 0, "at node {node}, from an empty disk: {is_empty}");
+            assert_eq!(lacked.count(), 0, "at node {node}, empty: {is_empty}, {verdict:?}");
         }
+    }
+}
+
+#[test]
+fn a_witness_stores_a_block_that_the_receipt_of_its_lost_disk_confirms_after_its_return() {
+    for is_empty in [true, false] {
+        let mut net = running(4, staked(4, 0..4));
+        let backup = net.nodes[3].disk.clone();
+        judge(&mut net, 1, Admission::Ignore);
+        judge(&mut net, 2, Admission::Later);
+        assert_eq!(net.publish(0, 1, bytes(1, 1000, 0)), Ok(()));
+        net.run(10);
+        net.begin_confirming(0, 1);
+        net.run(1000);
+        net.nodes[3].disk = if is_empty { Default::default() } else { backup };
+        net.start(3);
+        judge(&mut net, 3, Admission::Ignore);
+        net.run(4000);
+        judge(&mut net, 2, Admission::Relay);
+        assert!(
+            net.run_until(4000, |net| net.nodes[0].confirmations.iter().any(|it| it.is_safe()))
+        );
+        assert!(net.run_until(60_000, |net| is_healthy(net, 3)));
+        assert!(net.nodes[3].disk.has_file(name(&net, 0, 1)), "from an empty disk: {is_empty}");
     }
 }

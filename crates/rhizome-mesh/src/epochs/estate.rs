@@ -82,6 +82,10 @@ fn is_blind(sources: &Sources<'_>, sheet: &Sheet, height: Height, table: &Table)
 pub(super) struct Estate {
     /// The blocks that may have been confirmed at each height, the likeliest first.
     claims: BTreeMap<Height, Vec<Claim>>,
+    /// See [`Table::before_leap_among`].
+    before_leap: Height,
+    /// The blocks that sources hold and that have had no quorum so far.
+    pending: Vec<BlockName>,
     /// A block is left out, which a further source may yet show to be confirmed.
     has_strays: bool,
     /// Such blocks that are only put off, and are not stored.
@@ -135,7 +139,9 @@ impl Estate {
         }
         // Most blocks have the same holders, and each test weighs whole sets.
         let (mut verdicts, mut claims) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        let (mut has_strays, mut put_off) = (false, BTreeMap::new());
+        let (mut has_strays, mut put_off, mut pending) = (false, BTreeMap::new(), Vec::new());
+        let floors = sources.sheets.values().map(|sheet| sheet.floor);
+        let floor = floors.fold(table.floor(), Height::max);
         for (&name @ BlockName { height, hash }, holders) in &holders {
             let holds = |key: &PublicKey| holders.binary_search(&key).is_ok();
             let blind = Vec::from_iter(
@@ -144,6 +150,7 @@ impl Estate {
             let Verdict { may_be_confirmed, is_stray, may_put_off, weight, backing } = *(verdicts
                 .entry((holders, blind)))
             .or_insert_with(|| Verdict::of(sources, height, &holds, table));
+            pending.extend(((!may_be_confirmed || is_stray) && height > floor).then_some(name));
             if may_be_confirmed && !is_stray && !may_put_off {
                 claims.entry(height).or_default().push(Claim { hash, weight, backing });
             } else if may_be_confirmed && height > table.floor() {
@@ -158,7 +165,14 @@ impl Estate {
             closed.max(Some(sheet.floor_if_short_of(table.retain()))) > Some(table.floor())
         };
         let is_short = claims.len() < table.retain() && sources.sheets.values().any(has_dropped);
-        Estate { claims, has_strays, put_off, refuted, is_short }
+        let before_leap = table.before_leap_among(claims.keys().rev().copied());
+        Estate { claims, before_leap, pending, has_strays, put_off, refuted, is_short }
+    }
+
+    /// The heights of the blocks that have had no quorum so far, and that this node lacks.
+    pub fn pending(&self, table: &Table) -> impl Iterator<Item = Height> {
+        let is_lacked = |name: &&BlockName| name.height > table.floor() && !table.is_stored(**name);
+        self.pending.iter().filter(is_lacked).map(|name| name.height)
     }
 
     /// The blocks at a height, the likeliest first.
@@ -208,11 +222,11 @@ impl Estate {
     fn window(&self, table: &Table) -> impl Iterator<Item = (Height, &[Claim])> {
         let (position, mut left) =
             (table.position(), [table.retain() + EARLY_BLOCKS, table.retain()]);
-        let mut after_leap = table.places_after_leap();
+        let is_on_probation =
+            self.before_leap < Height::MAX && table.has_room_above(self.before_leap);
         let kept = self.claims.iter().rev().take_while(|&(&height, _)| height > table.floor());
         let counted = kept.map_while(move |(&height, claims)| {
-            if height > table.before_leap() && after_leap > 0 {
-                after_leap -= 1;
+            if is_on_probation && height > self.before_leap {
                 return Some(Some((height, &claims[..])));
             }
             let is_full = left[1] == 0;

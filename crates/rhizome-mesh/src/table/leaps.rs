@@ -8,6 +8,8 @@
 //! Invariant: a probation ends by what the log has, and by a room that was fixed before the leap was delivered. So no
 //! restart or change of settings takes a promise back.
 
+use std::collections::BTreeMap;
+
 use rhizome_link::Time;
 use rhizome_multicast::config::SPREADING_BLOCKS;
 use rhizome_multicast::time::STALE_AFTER;
@@ -59,13 +61,25 @@ impl Table {
         }
     }
 
-    /// How many blocks above [the leap](Self::before_leap) a witness stores besides its window. The table bounds the
-    /// bytes of those that it lists, so this bounds only the inherited ones.
-    pub fn places_after_leap(&self) -> usize {
+    /// [That height](Self::before_leap) for a chain whose blocks are at these heights, highest first, listed here or not.
+    pub fn before_leap_among(&self, heights: impl Iterator<Item = Height> + Clone) -> Height {
+        let mut earlier = heights.clone();
+        let leaps = heights.take(PROBATION_BLOCKS + SURVEY_BLOCKS).filter_map(|height| {
+            earlier.next();
+            let previous = earlier.clone().next()?;
+            self.is_leap((previous, height), earlier.clone()).then(|| height.below())
+        });
+        leaps.last().unwrap_or(Height::MAX)
+    }
+
+    /// Whether the blocks that this node has above a height would fit a probation.
+    pub fn has_room_above(&self, height: Height) -> bool {
+        let listed = self.newest_first().filter(|entry| entry.is_delivered);
         let inherited = self.inherited.iter().map(|block| &block.header);
-        let after = inherited.filter(|header| header.height() > self.before_leap());
-        let bytes: u64 = after.map(|header| header.block_len() as u64).sum();
-        if bytes < self.room_of(self.retain) { PROBATION_BLOCKS + SURVEY_BLOCKS } else { 0 }
+        let headers = listed.map(|entry| &entry.header).chain(inherited);
+        let above = headers.filter(|header| header.height() > height);
+        let sizes = BTreeMap::from_iter(above.map(|it| (it.name(), it.block_len() as u64)));
+        sizes.values().sum::<u64>() <= self.room_of(self.retain + 2 * SURVEY_BLOCKS)
     }
 
     /// Whether a leap on probation has listed blocks on both sides.

@@ -36,6 +36,14 @@ fn long_histories_amid_judges_and_failing_disks_keep_the_promises() {
     findings.assert_seen(&LEAST);
 }
 
+/// Open: see `journal/bugs/follower-stalls-behind-a-short-window.md`.
+#[test]
+#[should_panic = "found Stall"]
+fn a_follower_that_has_lost_files_behind_a_short_window_gets_ready() {
+    let findings = play([Plot::wide(100_161)].into_iter(), None);
+    assert!(!findings.breaches.contains_key(&Breach::Stall), "found Stall");
+}
+
 /// Plays histories that suit a breach until one has it. A history changes with the node's timing, so no seed is relied on.
 fn assert_never(breach: Breach, kind: Kind, troubles: &[Trouble]) {
     let plot = |seed| Plot { seed, kind, troubles: Some(troubles.iter().copied().collect()) };
