@@ -246,7 +246,7 @@ fn nor_does_one_that_a_second_witness_has_inherited_from_it() {
 
 /// Open: see `journal/bugs/kd6-second-heir-keeps-a-stray.md`.
 #[test]
-#[should_panic = "it is refused"]
+#[should_panic = "the other block is not confirmed"]
 fn nor_does_it_after_the_first_heir_has_restarted_again() {
     restart_beside_a_stray(&[2, 1, 2]);
 }

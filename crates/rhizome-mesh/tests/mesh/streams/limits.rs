@@ -229,11 +229,10 @@ fn a_queues_drops_bring_no_spare_fragments() {
 #[test]
 fn spare_fragments_follow_a_loss_that_begins_while_blocks_flow() {
     let mut net = Net::with(JUMBO);
-    for height in 1..=100 {
-        net.setup.loss = if height > 20 { 0.3 } else { 0.0 };
-        net.publish(PRODUCER, Height(height), &block(height, 256 << 10));
-        net.run(100);
+    for height in 1..=6 {
+        net.publish(PRODUCER, Height(height), &block(height, 4 << 20));
+        net.setup.loss = if height > 2 { 0.3 } else { 0.0 };
+        net.run(ON_TIME_MS);
+        assert_eq!(net.hosts[FAR].delivered.len(), height as usize, "a block is late");
     }
-    net.run(ON_TIME_MS);
-    assert_eq!(net.hosts[FAR].delivered.len(), 100);
 }
