@@ -17,8 +17,7 @@ These are the open and partly fixed bugs, worst first.
 | On a fast chain, a node with little more CPU than the live blocks need reports gaps [after a pause](cp3-links-time-out-in-own-socket.md), or [as a follower with an empty disk](cp4-starved-follower-gives-up-blocks.md). | Give it more CPU, and raise `retain_blocks`. |
 | An empty node [gets gaps for large blocks that a burst of small ones pushes out](b127-burst-prunes-what-an-empty-node-lacks.md) before it has fetched them. | Raise `retain_blocks` at its neighbours. |
 | A follower [gets gaps if its pins refuse over a block a second](mb8-follower-lacks-older-refused-blocks.md), and may for refused blocks below the newest 64 if the chain skips heights. | Pin a member that has no judge. |
-| On a fast chain, a returning node [whose host stalls again and again](me3-hiccups-slow-down-catch-up.md) can report gaps. | Give it cores of its own, and raise `retain_blocks`. |
-| While a leap is on probation, [restoring witnesses with short windows in turn](md5-mixed-windows-restores-deny-and-lose-blocks.md) can lose the older blocks after the leap. | Before the next restore, compare the `heights` of `/v1/status` with another witness's. |
+| On a fast chain of large blocks, [a far node that returns empty](me3-hiccups-slow-down-catch-up.md) can report gaps, above all if its host stalls again and again. | Give it cores of its own, and raise `retain_blocks`. |
 | [A confirmed block may be forgotten](b11-upgrade-without-directories.md) if most nodes upgrade or roll back with empty directories. | Keep the directories, and put the `genesis` line in the roster. |
 
 ### Wrong answers
@@ -26,7 +25,8 @@ These are the open and partly fixed bugs, worst first.
 | What you see | What to do |
 |---|---|
 | A producer that has no record of a 201 [answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) after a refounding, or a handover that shut the height. | Fetch the block by hash before you believe a 409. |
-| If two witnesses restart while a third is away, and one has a third of the stake, [a block that the judges refuse can get the true leader's a 409](ka2-inherited-stray-shuts-out-a-block.md). | Go on to a later height. |
+| If two witnesses restart three times between them while a third is away, and one has a third of the stake, [a block that the judges refuse can get the true leader's a 409](kd6-second-heir-keeps-a-stray.md). | Go on to a later height. |
+| If all witnesses lose the files of a disputed height's confirmed block, [nodes say "ready" without it](losers-header-outlasts-lost-copies.md). | Ask for it by hash. |
 | Just after a roster of three with two witnesses has grown, [one restored backup can give a false 404](ka3-one-of-two-witnesses-denies-a-block.md). | Give that witness an empty disk instead. |
 | Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
 | [A node that is cut off says "ready" for up to 5 s](b19-ready-outlasts-a-cut.md), without the blocks that are confirmed meanwhile. | Ask for the block, since each 404 is checked afresh. |
@@ -46,6 +46,11 @@ These are the open and partly fixed bugs, worst first.
 | The simplex example [can stall if all its validators lose their disks](kb1-simplex-validator-with-an-old-disk-forks.md), although followers have the chain. | Replace one validator's disk at a time. |
 | [A witness with over two thirds of the stake that loses its disk](g6-large-witness-never-returns.md) never takes office again, and nothing is confirmed. | Refound. |
 | A start that disowns blocks of 0.3.0, or of 0.4.0 after a repeated `PUT`, [marks them as abandoned](mc6-confirmed-blocks-are-marked-abandoned.md), and their producer may then sign nothing. | Delete the marks, as `status` says. |
+| After a refounding or a lost disk, a producer [marks blocks that all witnesses have as abandoned](nc1-refounding-abandons-stored-blocks.md). Two refoundings can fill their room, and it then signs nothing. | Delete the marks, as `status` says. |
+| A producer that [restarts before a quorum has answered its word](na1-restart-undoes-a-fresh-word.md) is `outdated` again. | Give the word again. |
+| [`status` can stay degraded](nc4-status-stays-degraded.md) at a sound node, which holds a recipe up. | Read its reason. |
+| A follower that has lost files [can stay unready behind a pin with a short window](follower-stalls-behind-a-short-window.md). | Give pins a window as long as their followers'. |
+| A height that all other nodes have pruned [gets "ask again" until this one prunes it too](b59-ask-again-for-ever.md). | Give all nodes the same `retain_blocks`. |
 | [Two of three witnesses stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md), until the third is back. | Have four witnesses. |
 | [A chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md) if the new term begins over 16 of its usual steps after the last block, and beyond the horizon. | Lower the old key's `last_height` to its last block. |
 
@@ -56,7 +61,6 @@ These are the open and partly fixed bugs, worst first.
 | On a line of several Gbit/s, [a node with too little CPU for the load](fast-line-outruns-a-slow-node.md) may lack a block until the load ends, or until the window has passed it. | Give it four cores, and raise `retain_blocks`. |
 | Behind a single sentry, [8 MiB blocks can be late](lone-sentry-falls-behind.md), mostly if they come more often than every 2 s. | Give a hidden producer more sentries. |
 | A hidden member [gets a block late if all its sentries restart within 1.5 s](restarted-sentry-is-noticed-late.md). | Restart them 2 s apart. |
-| With `mtu = 9000`, a node on an ordinary path [gets more than `downlink_mbit`, and may get no blocks behind a slow line](me1-spare-fragments-escape-the-limits.md). | Choose an `mtu` that fits every path. |
 | A node whose round trips all take over a second [gets no blocks](no-link-at-a-round-trip-of-a-second.md), and says that it is not ready. | Give it a better line. |
 | A producer [gets no 201, and signs nothing after a start, if a third of its witnesses are behind closed NATs and share no neighbour with it](t22-closed-nats-stop-confirmations.md). | Forward their ports, or list `witnesses`. |
 | A sparse chain [says `busy` if its hosts name few of the heights that have blocks](x02-unnamed-blocks-compete-for-places.md). | Give every such height as a position. |
@@ -66,7 +70,7 @@ These are the open and partly fixed bugs, worst first.
 | `by-hash`: a far block may take over 3 s [if it is large](far-large-block-is-late-by-hash.md), [beside hostile members](c21-false-offers-hide-a-holder.md), or [for a follower that asks for over twelve](o08-follower-denies-a-block.md). So may any block [amid some 500 requests for absent hashes](f04-absent-hashes-delay-a-block.md). | Ask again after a 503, or pin a node that keeps old blocks. |
 | A large block that is put again [may be late at nodes that have just restarted](k11-producer-is-refused-after-a-restart.md). | Nothing: it comes by catch-up. |
 | Relays that are given no position [get blocks late while too few producers are up](e01-relays-stall-without-keepers.md), and stop if most witnesses have none. One of two is too few. | Give them the position or a clock, or widen the horizon. |
-| A node that is short of CPU may get [a block by hash](cp6-by-hash-waits-behind-catch-up.md) late while it catches up. | Give it cores of its own. |
+| A node that is short of CPU may get [live blocks](cp2-catch-up-starves-live-blocks.md) and [a block by hash](cp6-by-hash-waits-behind-catch-up.md) late while it catches up, and may need over 60 s for that. | Give it cores of its own. |
 | Streams [break `lean` where about half of the nodes have judges](j4-streams-among-judges-break-lean.md). | Put such blocks whole. |
 | [A sudden load of messages that fills both shares](mb3-backlog-of-messages-takes-the-uplink.md) holds the sender's blocks up for some seconds. | Send well under the shares. |
 | Messages that got 202 can be lost [just after their addressee's restart](b104-vote-is-lost-just-after-a-restart.md), or [between members that are over six relays apart](rc7-messages-between-hidden-members.md). | Repeat votes, and keep each hidden member within three pins of a public one. |
@@ -79,6 +83,8 @@ These are the open and partly fixed bugs, worst first.
 | `cut-off`: [bad pieces that are never used can go unseen](m11-bad-pieces-go-unseen.md), and [a crash can give a polluter another batch](crash-before-a-ban-is-synced.md). | Nothing. None is used or passed on. |
 | A member beside the producer that sends undecodable pieces, or several that lie about everything, [add about 200 ms to the p99](attackers-cost-over-a-quarter.md). | Nothing. Blocks stay on time. |
 | [Copies of session keys](admitted-session-keys-not-wiped.md) may stay in freed memory. | Turn core dumps and swap off. |
+| [Cloned nodes repeat nonces, and some keys live long](b70-limits-of-the-link-keys.md). [A remote signer](b71-what-a-remote-signer-does-not-guard.md) does not guard against a stolen key file, or whoever reaches its socket. [The cryptography is unaudited](b61-curve-code-is-unaudited.md). | Never run two copies of a memory snapshot, and guard the socket. |
+| A hostile member can [take bandwidth within its rations](b72-floods-within-the-rations.md) and [delay answers](b73-hostile-neighbour-delays-answers.md). Strangers can [draw up to 19 Mbit/s of replies](a25-two-floods-draw-more-replies.md), and [find a hidden member with a recorded probe](b75-repeated-pass-finds-a-hidden-member.md). | Let only its sentries reach a hidden member. |
 | A hostile producer's block that most neighbours hold [can make a node unready for a tenth of a second](e02-hostile-blocks-keep-a-node-unready.md). | Let a health check fail twice before it acts. |
 | A producer that ends a stream with a longer block of other bytes, or signs two sets of manifests, [leaves no evidence](b68-faults-that-leave-no-evidence.md). | Watch for `withdrawn`, and `rhizome_producer_faults_total`. |
 | After a double signature, [a `GET` without a hash goes on giving the loser](b76-plain-get-gives-the-loser.md). | Ask with `?hash=`. |
@@ -89,53 +95,68 @@ None of these loses a block.
 
 | Promise | It breaks |
 |---|---|
-| `on-time`, `recovers` | [By up to half a second when delays rise by 100 ms under load](rising-delay-cuts-the-downlink.md), [in bursts that lose most packets](n02-partial-bursts-cut-the-rate.md), [by seconds, on a few seeds, if most relays are slow](n04-slow-relays-make-others-late.md), [just after lines change](n05-block-after-a-change-of-lines-is-late.md), [for the backlog after a pause](k07-backlog-after-a-pause-is-late.md), [beside BBR on a shared path or a lossy line of up to 500 Mbit/s](bbr-flow-starves-a-producer.md), [when many first hops fail](late-behind-failed-first-hops.md), and [on machines that are short of CPU](late-on-busy-machines.md). |
-| `lean` | [When delays wander](k05-wandering-delays-break-lean.md), slightly [in partial bursts](n06-partial-bursts-break-lean.md) and beside BBR, sometimes [among a majority of slow relays](n04-slow-relays-make-others-late.md), and [when blocks are rare](n10-rare-blocks-break-lean.md). |
+| `on-time`, `recovers` | [By up to half a second when delays rise by 100 ms under load](rising-delay-cuts-the-downlink.md), [in bursts that lose most packets](n02-partial-bursts-cut-the-rate.md), [by seconds, on a few seeds, if most relays are slow](n04-slow-relays-make-others-late.md), [just after lines change](n05-block-after-a-change-of-lines-is-late.md), [for the backlog after a pause](k07-backlog-after-a-pause-is-late.md), [beside BBR on a shared path or a lossy line of up to 500 Mbit/s](bbr-flow-starves-a-producer.md), [when many first hops fail](late-behind-failed-first-hops.md), [on a very slow disk or a card that loses long runs](b174-slow-disks-and-long-runs.md), [by seconds while positions stand still or a restarted producer lacks witnesses](late-mixes-of-the-sixth-edition.md), [in a few other fault mixes](b164-fresh-fault-mixes-are-late.md), and [on machines that are short of CPU](late-on-busy-machines.md). |
+| `lean` | [When delays wander](k05-wandering-delays-break-lean.md), slightly [in partial bursts](n06-partial-bursts-break-lean.md) and beside BBR, sometimes [among a majority of slow relays](n04-slow-relays-make-others-late.md), [when blocks are rare](n10-rare-blocks-break-lean.md), and [in a few untraced settings](b100-other-breaches-of-lean.md). |
 | `stable` | [Overloaded lines](p09-overloaded-lines-carry-too-little.md) may carry under half of what they could if the loss comes in bursts. [A slow node](n01-slow-node-delivers-nothing.md) may use under 80 % of its line. |
 | `polite` | [Policers and narrow shared lines](n08-policers-are-flooded.md) drop 15 % or more, [above all under a load with no pauses](n09-random-loss-is-believed-for-ever.md). Set `uplink_mbit` and `downlink_mbit`. Beside BBR a node's own queue drops two thirds. |
-| Others | After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. A reload [needs no `--disown` for a block that is still being signed](op5-reload-misses-the-block-being-signed.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
+| Others | [Some profiles miss their aims](b115-profiles-miss-their-aims.md). After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. A reload [needs no `--disown` for a block that is still being signed](op5-reload-misses-the-block-being-signed.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
 
 ## Where they were found
 
 A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted, A answers, H hosts.
 Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching, T terms and quorums.
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
-Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. Findings that are one bug share a file.
+Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each. Findings that are one bug share a file.
 
-## Open (28)
+## Open (43)
 
 | Bug | Found by |
 |---|---|
+| [A25. Two floods at once draw over 13 Mbit/s of replies](a25-two-floods-draw-more-replies.md) | a reader of the promises, by calculation |
 | [A flattener, or three liars, add over a quarter to the p99](attackers-cost-over-a-quarter.md) | a developer, who played [the attackers on fresh seeds](../hostile-peers.md#the-attackers-that-spend-on-fresh-seeds) |
+| [B100. Nodes have received over 1.4 times the blocks in six other settings](b100-other-breaches-of-lean.md) | a reading of the journal |
 | [B104. A message that is sent just after its addressee's restart can be lost](b104-vote-is-lost-just-after-a-restart.md) | the project, in 9 of 94,530 messages of an audit |
+| [B115. Some profiles miss their aims](b115-profiles-miss-their-aims.md) | the project's own measurements |
 | [B12. A roster that was put is dropped after a lost disk or an edit of the roster file](b12-given-roster-is-dropped.md) | the project |
 | [B127. A burst of small blocks prunes the large ones that an empty node is still fetching](b127-burst-prunes-what-an-empty-node-lacks.md) | the project's audit of streams, whose story then waited out the minute, and [a second reading](../second-reading-0.5.md) that took the wait out again |
+| [B164. A few fresh fault mixes have late blocks](b164-fresh-fault-mixes-are-late.md) | the project's fault mixes |
 | [B17. Heights that a producer skips across its restart are a gap](b17-skip-across-a-restart-is-a-gap.md) | [an audit](storm-gives-needless-gaps.md) |
+| [B174. A very slow disk, or a card that loses only long runs, makes blocks late](b174-slow-disks-and-long-runs.md) | a reading of the journal |
 | [B19. A node that is cut off says "ready" for up to 5 s](b19-ready-outlasts-a-cut.md) | the project's own audits |
 | [B3. Blocks at rounds that never began count towards the window](b3-unused-rounds-count.md) | the project, as [the cost of an earlier fix](c04-skipped-heights-erase-the-window.md) |
 | [B52. A client that has lost a broken stream's bytes cannot fill that height](b52-broken-stream-binds-its-height.md) | the project |
+| [B59. Some requests get "ask again" where no try can succeed](b59-ask-again-for-ever.md) | the project, as a cost of other fixes |
 | [B67. A hostile producer's early blocks use up their heights](b67-early-blocks-use-up-heights.md) | the project, as a documented limit |
+| [B70. Cloned nodes repeat nonces, and some keys live long](b70-limits-of-the-link-keys.md) | the list of known bugs |
+| [B71. What a remote signer does not guard](b71-what-a-remote-signer-does-not-guard.md) | the list of known bugs |
+| [B72. What a hostile member can still make a node receive or send](b72-floods-within-the-rations.md) | the list of known bugs |
+| [B73. A hostile neighbour can delay answers](b73-hostile-neighbour-delays-answers.md) | the list of known bugs, among the costs of four fixes |
+| [B75. An eavesdropper can repeat a pin's pass](b75-repeated-pass-finds-a-hidden-member.md) | the list of known bugs, as the rest of [L5](l05-stranger-finds-a-hidden-member.md) and [L2](l02-replies-fill-the-send-buffer.md) |
 | [B76. After a double signature, a plain `GET` goes on giving the loser](b76-plain-get-gives-the-loser.md) | the project |
 | [B77. A node with an empty or old disk delivers blocks again](b77-lost-disk-delivers-again.md) | the project |
 | [CO10. Two members with no stake keep a new network from starting](co10-members-without-stake-stop-a-founding.md) | an outside tester of the core |
 | [A crash before a ban is synced gives the peer another batch](crash-before-a-ban-is-synced.md) | outside review |
 | [A large block from a far holder takes over 3 s by hash](far-large-block-is-late-by-hash.md) | measuring the fix of [C21](c21-false-offers-hide-a-holder.md) |
 | [On a fast line, a node that is short of CPU gets a block only when the load ends](fast-line-outruns-a-slow-node.md) | `scripts/relays.py`, once it kept ten blocks on their way |
+| [A follower that has lost files stays unready behind a pin with a short window](follower-stalls-behind-a-short-window.md) | fresh seeds of the [wide mixes](../roster-mixes.md#wide-histories) |
 | [G6. After a handover, an emptied witness with over two thirds never returns](g6-large-witness-never-returns.md) | the outside tester of quorums |
 | [G7. Two of three stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md) | the outside tester of quorums |
 | [An image of a running producer can sign an unconfirmed height again](image-of-a-running-producer-signs-again.md) | the project, in the design of [numbered starts](../numbered-starts.md) |
 | [K7. The backlog after a pause or a crash is late](k07-backlog-after-a-pause-is-late.md) | outside review |
 | [A block is late if many of its producer's first hops fail](late-behind-failed-first-hops.md) | outside review |
+| [Twelve mixes of the sixth edition have blocks that are late by 2 to 55 s](late-mixes-of-the-sixth-edition.md) | 3,000 fresh seeds of `rhizome sim --edition 6 --hollow --fault-mix` |
 | [Blocks are late on machines that are short of CPU](late-on-busy-machines.md) | outside review |
 | [Blocks pile up behind a hidden producer's only sentry](lone-sentry-falls-behind.md) | a test whose random draws had shifted |
-| [ME1, ME2. Spare fragments exceed `downlink_mbit`, and flood a narrow line](me1-spare-fragments-escape-the-limits.md) | a tester of [J7](j7-narrow-path-among-jumbo-frames.md)'s fix |
-| [ME3. A node with hiccups catches up more slowly, and can get gaps](me3-hiccups-slow-down-catch-up.md) | a tester of [CP2](cp2-catch-up-starves-live-blocks.md)'s fix |
+| [After all witnesses have lost a disputed block, nodes stay on the loser's header](losers-header-outlasts-lost-copies.md) | a second reader, from an assertion that had been taken out of a test |
 | [N9. A node that is never idle believes in random loss for ever](n09-random-loss-is-believed-for-ever.md) | outside review |
 | [N10. `lean` breaks when blocks are rare](n10-rare-blocks-break-lean.md) | outside review |
+| [NA1. A producer that restarts just after its word is outdated again](na1-restart-undoes-a-fresh-word.md) | a tester of the core |
+| [NC1, NC2. Blocks that all witnesses have are marked as abandoned](nc1-refounding-abandons-stored-blocks.md) | a tester of the operator's tools |
+| [NC4. `status` stays degraded at a sound node](nc4-status-stays-degraded.md) | testers of the operator's tools and of the witnesses |
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (51)
+## Partly fixed (52)
 
 | Bug | Found by |
 |---|---|
@@ -145,12 +166,14 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [B2. A position that is far too high takes away a node's guard](b2-far-position-removes-the-guard.md) | the project, as a documented limit |
 | [B24. A height that the operator gives too low can be signed again](b24-false-word-frees-a-height.md) | the project |
 | [B4. Over a third of the producers, or whoever adds the last key, can lead nodes astray](b4-keepers-lead-nodes-astray.md) | the project, as [the cost of an earlier fix](c05-one-producer-erases-nodes.md) |
+| [B61. The cryptography is unaudited, and the newest kernels had not run under a sanitizer](b61-curve-code-is-unaudited.md) | the list of known bugs |
 | [B68. A stream that ends with other bytes, or a second set of manifests, leaves no evidence](b68-faults-that-leave-no-evidence.md) | the project |
 | [B9. Deliveries are lost if both copies of the log lose them](b9-both-copies-lose-records.md) | the project |
 | [A BBR flow on the producer's line makes every block late](bbr-flow-starves-a-producer.md) | outside review |
 | [C3 = P6. With few holders, catch-up takes far over 60 s](c03-catch-up-from-few-holders.md) | outside review |
 | [C21. Two hostile members hide a far holder from a search](c21-false-offers-hide-a-holder.md) | outside review |
 | [CO4. One lying pin of five has a follower deny a confirmed block](co4-one-lying-pin-denies-a-block.md) | a tester of the core |
+| [CP2. At a node that is short of CPU, live blocks wait behind catch-up](cp2-catch-up-starves-live-blocks.md) | the outside tester of nodes that are short of CPU |
 | [CP3. Links time out while their packets wait in the node's own socket](cp3-links-time-out-in-own-socket.md) | the outside tester of nodes that are short of CPU |
 | [CP4. A wiped follower that is short of CPU gives up blocks of a fast chain](cp4-starved-follower-gives-up-blocks.md) | the outside tester of nodes that are short of CPU |
 | [CP6. At a node that is short of CPU, a fetch by hash waits behind catch-up](cp6-by-hash-waits-behind-catch-up.md) | the outside tester of nodes that are short of CPU |
@@ -163,14 +186,13 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [K9. A node exchanges pieces of one block with more than twelve peers](k09-more-than-twelve-peers.md) | outside review |
 | [K11. An honest producer is refused after a restart, and its block is late](k11-producer-is-refused-after-a-restart.md) | outside review |
 | [K13. The checker's excuses passed real breaches](k13-checker-passes-breaches.md) | outside review |
-| [KA2. An inherited stray gets the true leader's block a 409](ka2-inherited-stray-shuts-out-a-block.md) | a tester of the core |
 | [KA3. One new disk of two witnesses denies a confirmed block](ka3-one-of-two-witnesses-denies-a-block.md) | a tester of the core |
-| [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
+| [KD6. Two witnesses that have inherited a stray keep each other from refuting it](kd6-second-heir-keeps-a-stray.md) | a tester of [KA2](ka2-inherited-stray-shuts-out-a-block.md)'s fix |
 | [M11. A bad piece can go unseen, so its sender is not cut off](m11-bad-pieces-go-unseen.md) | outside review |
 | [MB3. After an outage, small messages take the whole uplink, and large ones are lost](mb3-backlog-of-messages-takes-the-uplink.md) | a tester of the clients |
 | [MB8. A follower gets gaps for older blocks that its pin has refused](mb8-follower-lacks-older-refused-blocks.md) | a tester of the clients |
 | [MC6. After an upgrade, a disowning start marks confirmed blocks as abandoned](mc6-confirmed-blocks-are-marked-abandoned.md) | a tester of the operator's tools |
-| [MD5. With unequal windows, restores in turn deny blocks, confirm a height again and lose blocks](md5-mixed-windows-restores-deny-and-lose-blocks.md) | a tester of [MA3](ma3-restored-witnesses-confirm-a-pruned-height.md)'s fix |
+| [ME3. A node with hiccups catches up more slowly, and can get gaps](me3-hiccups-slow-down-catch-up.md) | a tester of [CP2](cp2-catch-up-starves-live-blocks.md)'s fix |
 | [N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come](n01-slow-node-delivers-nothing.md) | outside review |
 | [N2 and K6. Bursts that lose most packets, but not all, cut the rate and make blocks late](n02-partial-bursts-cut-the-rate.md) | outside review |
 | [N4. A majority of slow relays makes the nodes on good lines late](n04-slow-relays-make-others-late.md) | outside review |
@@ -191,7 +213,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (477)
+## Fixed (489)
 
 | Bug | Found by |
 |---|---|
@@ -266,7 +288,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A compressed upload is signed as the block](compressed-upload-is-signed.md) | a tester |
 | [A node stays unready for a confirmed block that finds no place](confirmed-block-finds-no-place.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [CP1. Seconds without enough CPU shut a member out for three minutes](cp1-shunned-after-a-shortage.md) | the outside tester of nodes that are short of CPU |
-| [CP2. At a node that is short of CPU, live blocks wait behind catch-up](cp2-catch-up-starves-live-blocks.md) | the outside tester of nodes that are short of CPU |
 | [CP5. Loss that begins during a shortage of CPU cuts all rates](cp5-loss-during-a-shortage-cuts-rates.md) | the outside tester of nodes that are short of CPU |
 | [A cut around the witnesses' seats leaves nodes ready without a confirmed block](cut-around-the-seats.md) | [the audit](../../audit/README.md#results), simulated |
 | [Loss and cuts wear out a node's lookouts](cut-in-two-steps.md) | reading, then simulated with 200 members |
@@ -361,7 +382,9 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [K1 = C14. Two false receipts lose a confirmed block](k01-false-receipts-lose-a-block.md) | outside review |
 | [K12 and N11. The lab reported breaches that were its own](k12-lab-raises-false-alarms.md) | outside review |
 | [KA1. A restart and a handover confirm a second block](ka1-handover-confirms-an-inherited-loser.md) | a tester of the core |
+| [KA2. An inherited stray gets the true leader's block a 409](ka2-inherited-stray-shuts-out-a-block.md) | a tester of the core |
 | [KA5. An emptied producer refuses confirmed bytes before it has their header](ka5-409-before-the-header-has-come.md) | a tester of the core |
+| [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [KB2. An archive that has returned is not asked again](kb2-returned-archive-is-not-asked.md) | a tester of the clients |
 | [KB4. A pin with a new disk hides its follower's archive](kb4-new-pin-hides-its-followers-archive.md) | a tester of the clients |
 | [KB5. A node says "no" without asking its archive, or after a failed read](kb5-connected-archive-is-not-asked.md) | a tester of the clients |
@@ -432,11 +455,22 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [MC2. `rhizome publish` without `--height` gets 409 after a word above the last block](mc2-publish-stops-after-a-word.md) | the testers of the clients (MB1) and of the operator's tools |
 | [MC3. `config check` passes an unreadable `claims` or `evidence`](mc3-config-check-misses-claims.md) | a tester of the operator's tools |
 | [MC5. With one public member, replacing disks in turn loses blocks if other pins have shorter windows](mc5-short-windows-outvote-a-long-one.md) | a tester of the operator's tools |
+| [MD5. With unequal windows, restores in turn deny blocks, confirm a height again and lose blocks](md5-mixed-windows-restores-deny-and-lose-blocks.md) | a tester of [MA3](ma3-restored-witnesses-confirm-a-pruned-height.md)'s fix |
+| [MD6 = MF3. Restores in turn lose the blocks that a probation keeps](md6-restores-lose-what-a-probation-keeps.md) | two testers of [MA3](ma3-restored-witnesses-confirm-a-pruned-height.md)'s fix |
+| [ME1, ME2. Spare fragments exceed `downlink_mbit`, and flood a narrow line](me1-spare-fragments-escape-the-limits.md) | a tester of [J7](j7-narrow-path-among-jumbo-frames.md)'s fix |
 | [A migration drops the blocks of 0.1.0](migration-drops-blocks.md) | reading |
 | [N3. One TCP flow beside the producer wears its rate down](n03-tcp-flow-wears-the-rate-down.md) | outside review |
 | [N7. With one neighbour the producer sends all its reserve parity](n07-sole-neighbour-gets-all-parity.md) | outside review |
 | [N12. After a deep dip a producer rations its honest neighbours](n12-dip-rations-honest-neighbours.md) | outside review |
+| [NA2. A producer ignores the cancel of a block that waits to be signed](na2-cancel-before-signing-is-ignored.md) | a tester of the core |
 | [A path that narrows was noticed only after a second](narrowed-path-noticed-late.md) | a test, once the timing of idle links had shifted |
+| [NB1. The Python chain's validator ends after a lost disk](nb1-python-chain-ends-after-a-lost-disk.md) | a tester of the clients |
+| [NB2. A block that is too large for a proxy ends the archive](nb2-archive-ends-behind-a-proxy.md) | a tester of the clients |
+| [NB3. After a signer's record is made anew, `rhizome publish` fails with a false reason](nb3-publish-stops-after-a-signers-init.md) | a tester of the clients |
+| [NB4. One damaged block that nobody else has stops `client.py follow`](nb4-follow-stalls-at-a-lost-block.md) | a tester of the clients |
+| [NC3. `config check` prints settings that are stricter than the real ones](nc3-printed-settings-are-stricter.md) | a tester of the operator's tools |
+| [ND1. A receipt outlives the disk that gave it, and a height gets two 201s](nd1-receipt-outlives-its-disk.md) | a tester of [KD6](kd6-second-heir-keeps-a-stray.md)'s fix |
+| [NE1. Spare fragments ignore a loss that begins while blocks flow](ne1-spares-ignore-loss-that-begins-under-load.md) | a tester of [ME2](me1-spare-fragments-escape-the-limits.md)'s first fix |
 | [A producer drops its only honest neighbour, with a dead member for its replacement](neighbour-is-dropped-for-a-dead-one.md) | a tester of the operator's tools |
 | [A member that becomes a follower says ready on an island](new-follower-is-ready-on-an-island.md) | a tester of the operator's changes |
 | [A restarted node stays at two links among eight sound members](node-stays-at-two-links.md) | [the mixes of rosters](../roster-mixes.md), in three of 5,000 seeds |

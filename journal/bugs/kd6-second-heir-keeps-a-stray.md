@@ -1,6 +1,6 @@
 # KD6. Two witnesses that have inherited a stray keep each other from refuting it
 
-**Status:** fixed. **Found by:** a tester of [KA2](ka2-inherited-stray-shuts-out-a-block.md)'s fix, on real processes.
+**Status:** partly fixed. **Found by:** a tester of [KA2](ka2-inherited-stray-shuts-out-a-block.md)'s fix, on real processes.
 
 **How it showed.** While one witness was away, a second restarted and inherited a stray, and then a third inherited it from the second. With all up again, the true leader's block at that height got 409. 0.4.0 gives 201.
 
@@ -13,4 +13,6 @@ Not naming inherited blocks would hide a winner from the next restored witness. 
 
 **Test.** `nor_does_one_that_a_second_witness_has_inherited_from_it` in `crates/rhizome-lab/tests/control_plane/returns.rs` was an expected failure. It now allows one `unconfirmed` before the 201, and no refusal.
 
-**Cost.** The other block waits up to 10 s for each further heir. A block that has truly lost gets its 409 up to 25 s later. Denials are not on disk, so if the first heir restarts again before the absent witness is back, the height is lost as before.
+**Cost.** The other block waits up to 10 s for each further heir. A block that has truly lost gets its 409 up to 25 s later.
+
+**Still open (ND3).** Denials are not on disk. If the first heir restarts again before the absent witness is back, the other block gets 409 as before (real, 2 runs of 2). `nor_does_it_after_the_first_heir_has_restarted_again` is expected to fail. Left to try: keep them in the epoch's record.

@@ -6,8 +6,9 @@
 
 **Cause.** The table and the estate each had their own idea of the window. In the table, blocks after a leap on probation push nothing out. The estate counted them, so it ended after the newest 32.
 
-**Fix.** The estate goes by the table's leap. A restored witness first doubts a leap below the blocks that it has listed, and so works its way down to the true one.
+**Fix.** The estate finds the leap among the heights that its sources name, by the table's own rule.
+Our first fix took the leap from the table. That lists no header while a judge is silent, so a tester lost the same 128 blocks with judges that came up 2 s late (ND2).
 
-**Test.** `short_windows_that_are_replaced_in_turn_keep_all_that_a_probation_keeps` in `crates/rhizome-lab/tests/control_plane/returns.rs`. Without the fix the first witness lacks 128 blocks.
+**Test.** `short_windows_that_are_replaced_in_turn_keep_all_that_a_probation_keeps` in `crates/rhizome-lab/tests/control_plane/returns.rs`. Without the fix the first witness lacks 128 blocks. Its case with silent judges was added with the second fix, and only the tester's script was seen to fail before that.
 
-**Cost.** During a probation a returning witness copies up to 1,040 more blocks before it votes. Those that its judge refuses are copied only up to the bytes of one window of the largest blocks.
+**Cost.** During a probation a returning witness copies up to 1,040 more blocks before it votes.

@@ -7,7 +7,8 @@
 **Cause.** Grants and the downlink's control counted a piece without its spares, and the uplink's control counted only its first fragment. And the number of spares followed all loss, a queue's drops too, which they then hid from the downlink's control.
 
 **Fix.** For packets of over two fragments, the sender counts every fragment against the grant and in the uplink's samples. The receiver adds to each piece what the fragments have cost beyond it, up to twice its size, so that junk cannot pass for useful bytes.
-Spares cover no more than the loss that the link shows while the node is idle. Nothing changes at `mtu = 1500`.
+Nothing changes at `mtu = 1500`.
+We also let spares cover no more than the loss of an idle link, and [undid that](ne1-spares-ignore-loss-that-begins-under-load.md). The figures below are with that rule. Without it both tests pass, and ME2 was not measured again on real processes.
 
 | Five nodes, 4 MiB every 2 s | Before | After |
 |---|--:|--:|
