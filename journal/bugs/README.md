@@ -24,6 +24,7 @@ These are the open and partly fixed bugs, worst first.
 
 | What you see | What to do |
 |---|---|
+| A witness that returns with an empty or old disk within 10 s [can lack a block that its old receipt confirms](nd1-receipt-outlives-its-disk.md). After a second such disk, the height can get another 201. | Leave it down for 15 s. |
 | A producer that has no record of a 201 [answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) after a refounding, or a handover that shut the height. | Fetch the block by hash before you believe a 409. |
 | If two witnesses restart three times between them while a third is away, and one has a third of the stake, [a block that the judges refuse can get the true leader's a 409](kd6-second-heir-keeps-a-stray.md). | Go on to a later height. |
 | If all witnesses lose the files of a disputed height's confirmed block, [nodes say "ready" without it](losers-header-outlasts-lost-copies.md). | Ask for it by hash. |
@@ -43,7 +44,7 @@ These are the open and partly fixed bugs, worst first.
 
 | What you see | What to do |
 |---|---|
-| The simplex example [can stall if all its validators lose their disks](kb1-simplex-validator-with-an-old-disk-forks.md), although followers have the chain. | Replace one validator's disk at a time. |
+| The simplex example [stalls if all its validators lose their disks](kb1-simplex-validator-with-an-old-disk-forks.md) before a follower has every final block. | Replace one validator's disk at a time. |
 | [A witness with over two thirds of the stake that loses its disk](g6-large-witness-never-returns.md) never takes office again, and nothing is confirmed. | Refound. |
 | A start that disowns blocks of 0.3.0, or of 0.4.0 after a repeated `PUT`, [marks them as abandoned](mc6-confirmed-blocks-are-marked-abandoned.md), and their producer may then sign nothing. | Delete the marks, as `status` says. |
 | After a refounding or a lost disk, a producer [marks blocks that all witnesses have as abandoned](nc1-refounding-abandons-stored-blocks.md). Two refoundings can fill their room, and it then signs nothing. | Delete the marks, as `status` says. |
@@ -70,7 +71,7 @@ These are the open and partly fixed bugs, worst first.
 | `by-hash`: a far block may take over 3 s [if it is large](far-large-block-is-late-by-hash.md), [beside hostile members](c21-false-offers-hide-a-holder.md), or [for a follower that asks for over twelve](o08-follower-denies-a-block.md). So may any block [amid some 500 requests for absent hashes](f04-absent-hashes-delay-a-block.md). | Ask again after a 503, or pin a node that keeps old blocks. |
 | A large block that is put again [may be late at nodes that have just restarted](k11-producer-is-refused-after-a-restart.md). | Nothing: it comes by catch-up. |
 | Relays that are given no position [get blocks late while too few producers are up](e01-relays-stall-without-keepers.md), and stop if most witnesses have none. One of two is too few. | Give them the position or a clock, or widen the horizon. |
-| A node that is short of CPU may get [live blocks](cp2-catch-up-starves-live-blocks.md) and [a block by hash](cp6-by-hash-waits-behind-catch-up.md) late while it catches up, and may need over 60 s for that. | Give it cores of its own. |
+| A node that is short of CPU may get [live blocks](cp2-catch-up-starves-live-blocks.md) and [a block by hash](cp6-by-hash-waits-behind-catch-up.md) late while it catches up, [above all on a narrow line](ne2-expiring-blocks-make-live-ones-late.md), and may need over 60 s for that. | Give it cores of its own. |
 | Streams [break `lean` where about half of the nodes have judges](j4-streams-among-judges-break-lean.md). | Put such blocks whole. |
 | [A sudden load of messages that fills both shares](mb3-backlog-of-messages-takes-the-uplink.md) holds the sender's blocks up for some seconds. | Send well under the shares. |
 | Messages that got 202 can be lost [just after their addressee's restart](b104-vote-is-lost-just-after-a-restart.md), or [between members that are over six relays apart](rc7-messages-between-hidden-members.md). | Repeat votes, and keep each hidden member within three pins of a public one. |
@@ -82,7 +83,7 @@ These are the open and partly fixed bugs, worst first.
 | A third of the members, even with no stake, [can keep a new network from starting](co10-members-without-stake-stop-a-founding.md). | Found it without them, and admit them later. |
 | `cut-off`: [bad pieces that are never used can go unseen](m11-bad-pieces-go-unseen.md), and [a crash can give a polluter another batch](crash-before-a-ban-is-synced.md). | Nothing. None is used or passed on. |
 | A member beside the producer that sends undecodable pieces, or several that lie about everything, [add about 200 ms to the p99](attackers-cost-over-a-quarter.md). | Nothing. Blocks stay on time. |
-| [Copies of session keys](admitted-session-keys-not-wiped.md) may stay in freed memory. | Turn core dumps and swap off. |
+| [Copies of session keys](admitted-session-keys-not-wiped.md) may stay on the stack. | Turn core dumps and swap off. |
 | [Cloned nodes repeat nonces, and some keys live long](b70-limits-of-the-link-keys.md). [A remote signer](b71-what-a-remote-signer-does-not-guard.md) does not guard against a stolen key file, or whoever reaches its socket. [The cryptography is unaudited](b61-curve-code-is-unaudited.md). | Never run two copies of a memory snapshot, and guard the socket. |
 | A hostile member can [take bandwidth within its rations](b72-floods-within-the-rations.md) and [delay answers](b73-hostile-neighbour-delays-answers.md). Strangers can [draw up to 19 Mbit/s of replies](a25-two-floods-draw-more-replies.md), and [find a hidden member with a recorded probe](b75-repeated-pass-finds-a-hidden-member.md). | Let only its sentries reach a hidden member. |
 | A hostile producer's block that most neighbours hold [can make a node unready for a tenth of a second](e02-hostile-blocks-keep-a-node-unready.md). | Let a health check fail twice before it acts. |
@@ -108,7 +109,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each. Findings that are one bug share a file.
 
-## Open (43)
+## Open (44)
 
 | Bug | Found by |
 |---|---|
@@ -153,10 +154,11 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [NA1. A producer that restarts just after its word is outdated again](na1-restart-undoes-a-fresh-word.md) | a tester of the core |
 | [NC1, NC2. Blocks that all witnesses have are marked as abandoned](nc1-refounding-abandons-stored-blocks.md) | a tester of the operator's tools |
 | [NC4. `status` stays degraded at a sound node](nc4-status-stays-degraded.md) | testers of the operator's tools and of the witnesses |
+| [NE2. A starved node on a narrow line gets live blocks late while it catches up](ne2-expiring-blocks-make-live-ones-late.md) | a tester of [ME3](me3-hiccups-slow-down-catch-up.md)'s fix |
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (52)
+## Partly fixed (54)
 
 | Bug | Found by |
 |---|---|
@@ -187,6 +189,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [K11. An honest producer is refused after a restart, and its block is late](k11-producer-is-refused-after-a-restart.md) | outside review |
 | [K13. The checker's excuses passed real breaches](k13-checker-passes-breaches.md) | outside review |
 | [KA3. One new disk of two witnesses denies a confirmed block](ka3-one-of-two-witnesses-denies-a-block.md) | a tester of the core |
+| [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [KD6. Two witnesses that have inherited a stray keep each other from refuting it](kd6-second-heir-keeps-a-stray.md) | a tester of [KA2](ka2-inherited-stray-shuts-out-a-block.md)'s fix |
 | [M11. A bad piece can go unseen, so its sender is not cut off](m11-bad-pieces-go-unseen.md) | outside review |
 | [MB3. After an outage, small messages take the whole uplink, and large ones are lost](mb3-backlog-of-messages-takes-the-uplink.md) | a tester of the clients |
@@ -199,6 +202,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [N5 and P10. The first blocks after lines change are late](n05-block-after-a-change-of-lines-is-late.md) | outside review |
 | [N6. `lean` breaks when the loss comes in partial bursts](n06-partial-bursts-break-lean.md) | outside review |
 | [N8, K10 and P11. Policers and narrow shared lines drop far more than a tenth](n08-policers-are-flooded.md) | outside review |
+| [ND1. A receipt outlives the disk that gave it, and a height gets two 201s](nd1-receipt-outlives-its-disk.md) | a tester of [KD6](kd6-second-heir-keeps-a-stray.md)'s fix |
 | [O8. A follower gets 404 by hash for blocks that a reachable member holds](o08-follower-denies-a-block.md) | a tester of the operator's tools |
 | [OP5. A reload during a signature stops the chain one window later](op5-reload-misses-the-block-being-signed.md) | an outside tester of the operator's tools |
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
@@ -213,7 +217,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (489)
+## Fixed (487)
 
 | Bug | Found by |
 |---|---|
@@ -384,7 +388,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [KA1. A restart and a handover confirm a second block](ka1-handover-confirms-an-inherited-loser.md) | a tester of the core |
 | [KA2. An inherited stray gets the true leader's block a 409](ka2-inherited-stray-shuts-out-a-block.md) | a tester of the core |
 | [KA5. An emptied producer refuses confirmed bytes before it has their header](ka5-409-before-the-header-has-come.md) | a tester of the core |
-| [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [KB2. An archive that has returned is not asked again](kb2-returned-archive-is-not-asked.md) | a tester of the clients |
 | [KB4. A pin with a new disk hides its follower's archive](kb4-new-pin-hides-its-followers-archive.md) | a tester of the clients |
 | [KB5. A node says "no" without asking its archive, or after a failed read](kb5-connected-archive-is-not-asked.md) | a tester of the clients |
@@ -469,7 +472,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [NB3. After a signer's record is made anew, `rhizome publish` fails with a false reason](nb3-publish-stops-after-a-signers-init.md) | a tester of the clients |
 | [NB4. One damaged block that nobody else has stops `client.py follow`](nb4-follow-stalls-at-a-lost-block.md) | a tester of the clients |
 | [NC3. `config check` prints settings that are stricter than the real ones](nc3-printed-settings-are-stricter.md) | a tester of the operator's tools |
-| [ND1. A receipt outlives the disk that gave it, and a height gets two 201s](nd1-receipt-outlives-its-disk.md) | a tester of [KD6](kd6-second-heir-keeps-a-stray.md)'s fix |
 | [NE1. Spare fragments ignore a loss that begins while blocks flow](ne1-spares-ignore-loss-that-begins-under-load.md) | a tester of [ME2](me1-spare-fragments-escape-the-limits.md)'s first fix |
 | [A producer drops its only honest neighbour, with a dead member for its replacement](neighbour-is-dropped-for-a-dead-one.md) | a tester of the operator's tools |
 | [A member that becomes a follower says ready on an island](new-follower-is-ready-on-an-island.md) | a tester of the operator's changes |

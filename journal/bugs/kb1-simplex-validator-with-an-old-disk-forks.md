@@ -1,6 +1,6 @@
 # KB1, KB3. Validators of the simplex example fork with old or empty disks
 
-**Status:** fixed, but for a stall that no fix can end. **Found by:** a tester of the clients, on real processes.
+**Status:** partly fixed. **Found by:** a tester of the clients, on real processes.
 
 **How it showed.** A former founder started from a backup while the others were paused, and executed 35 other blocks. And two validators with empty disks finalised a second chain from view 1, at which their three followers exited.
 

@@ -1,5 +1,6 @@
 //! What a witness owes after a start: the blocks that others may have confirmed, and no producer's strays.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use rhizome_mesh::{Admission, Header, Positions, Schedule};
@@ -547,24 +548,50 @@ fn short_windows_that_are_replaced_in_turn_keep_all_that_a_probation_keeps() {
 
 #[test]
 fn a_witness_stores_a_block_that_the_receipt_of_its_lost_disk_confirms_after_its_return() {
-    for is_empty in [true, false] {
-        let mut net = running(4, staked(4, 0..4));
-        let backup = net.nodes[3].disk.clone();
-        judge(&mut net, 1, Admission::Ignore);
-        judge(&mut net, 2, Admission::Later);
-        assert_eq!(net.publish(0, 1, bytes(1, 1000, 0)), Ok(()));
-        net.run(10);
-        net.begin_confirming(0, 1);
-        net.run(1000);
-        net.nodes[3].disk = if is_empty { Default::default() } else { backup };
-        net.start(3);
-        judge(&mut net, 3, Admission::Ignore);
-        net.run(4000);
-        judge(&mut net, 2, Admission::Relay);
-        assert!(
-            net.run_until(4000, |net| net.nodes[0].confirmations.iter().any(|it| it.is_safe()))
-        );
-        assert!(net.run_until(60_000, |net| is_healthy(net, 3)));
-        assert!(net.nodes[3].disk.has_file(name(&net, 0, 1)), "from an empty disk: {is_empty}");
-    }
+    [true, false].into_iter().for_each(|is_empty| lose_a_disk_in_mid_wait(0..4, is_empty, 0));
+}
+
+/// Open: see `journal/bugs/nd1-receipt-outlives-its-disk.md`.
+#[test]
+#[should_panic = "it lacks a confirmed block"]
+fn so_it_does_if_no_other_witness_had_the_block_at_its_return() {
+    lose_a_disk_in_mid_wait(2..6, true, 0);
+}
+
+#[test]
+fn a_witness_that_stays_down_for_a_whole_wait_lacks_no_such_block() {
+    [true, false].into_iter().for_each(|is_empty| lose_a_disk_in_mid_wait(2..6, is_empty, 11_000));
+}
+
+/// Node 3 gives a receipt and loses its disk. One other witness refuses the block, and the rest but its producer are slow.
+fn lose_a_disk_in_mid_wait(witnesses: Range<usize>, is_empty: bool, down_ms: u64) {
+    let mut net = running(witnesses.end, staked(witnesses.end, witnesses.clone()));
+    let backup = net.nodes[3].disk.clone();
+    let others = Vec::from_iter(witnesses.filter(|node| ![0, 3].contains(node)));
+    judge(&mut net, others[0], Admission::Ignore);
+    others[1..].iter().for_each(|&node| judge(&mut net, node, Admission::Later));
+    assert_eq!(net.publish(0, 1, bytes(1, 1000, 0)), Ok(()));
+    net.run(10);
+    net.begin_confirming(0, 1);
+    net.run(1000);
+    net.stop(3);
+    net.run(down_ms);
+    net.nodes[3].disk = if is_empty { Default::default() } else { backup };
+    net.start(3);
+    judge(&mut net, 3, Admission::Ignore);
+    net.run(4000);
+    others[1..].iter().for_each(|&node| judge(&mut net, node, Admission::Relay));
+    let is_confirmed =
+        net.run_until(4000, |net| net.nodes[0].confirmations.iter().any(|it| it.is_safe()));
+    assert_eq!(is_confirmed, down_ms == 0);
+    // The witness that refuses the block is away while node 3 asks again.
+    cut_off(&mut net, [others[0]]);
+    net.run(if is_empty { 0 } else { 12_000 });
+    cut_off(&mut net, []);
+    assert!(net.run_until(60_000, |net| is_healthy(net, 3)));
+    let block = name(&net, 0, 1);
+    let had_it = net.mesh(3).has_stored(block);
+    net.run(30_000);
+    let has_it = had_it && net.mesh(3).has_stored(block);
+    assert!(has_it || !is_confirmed, "it lacks a confirmed block, from an empty disk: {is_empty}");
 }

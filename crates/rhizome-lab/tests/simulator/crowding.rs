@@ -1,5 +1,7 @@
 //! When all are slow, nobody is to blame. See `journal/blame.md`.
 
+use std::collections::BTreeMap;
+
 use rhizome_lab::check;
 use rhizome_lab::record::Fact;
 use rhizome_lab::report::Verdict;
@@ -161,14 +163,19 @@ fn far_node_is_wiped(block_size: usize) -> Scenario {
     Scenario { block_sizes: vec![block_size], ..wiped }
 }
 
+/// Node 3 is stopped for 120 ms in every 600, for 25 s.
+fn hiccups_from(first_s: f64) -> impl Iterator<Item = Fault> {
+    (0..41).map(move |hiccup| Fault {
+        at_s: Some(first_s + 0.6 * f64::from(hiccup)),
+        for_s: Some(0.12),
+        kind: FaultKind::Pause { nodes: "node:3".into() },
+    })
+}
+
 #[test]
 fn a_far_node_that_is_stopped_for_a_fifth_of_the_time_catches_up_with_a_fast_chain() {
     let mut wiped = far_node_is_wiped(400_000);
-    wiped.faults.extend((0..41).map(|hiccup| Fault {
-        at_s: Some(14.2 + 0.6 * f64::from(hiccup)),
-        for_s: Some(0.12),
-        kind: FaultKind::Pause { nodes: "node:3".into() },
-    }));
+    wiped.faults.extend(hiccups_from(14.2));
     assert_eq!(gaps_from(1, &wiped), 0, "blocks were pruned while they gave way");
 }
 
@@ -178,4 +185,40 @@ fn a_far_node_that_is_stopped_for_a_fifth_of_the_time_catches_up_with_a_fast_cha
 fn a_far_node_catches_up_with_a_fast_chain_that_takes_a_quarter_of_its_line() {
     let gaps = gaps_from(1, &far_node_is_wiped(1_000_000));
     assert_eq!(gaps, 0, "blocks were pruned while they gave way");
+}
+
+/// How many of the last 50 blocks are late at node 3, which has 20 Mbit/s and hiccups, and restarts before them.
+fn late_behind_a_narrow_line(disk: &str) -> usize {
+    let mut narrow = scenario(&format!(
+        r#"
+        nodes = 4
+        blocks = 230
+        warmup_s = 8
+        block_sizes = [262144]
+        block_intervals_s = [0.4]
+        links = {{ loss = 0.1, detour_ms = 105, jitter_ms = 0 }}
+        group = [{{ among = "all", city = "Paris" }}, {{ among = "node:3", downlink_mbit = 20 }}]
+        fault = [{{ do = "kill", nodes = "node:3", disk = "{disk}", at_s = 68, for_s = 0.2 }}]
+        "#
+    ));
+    narrow.faults.extend(hiccups_from(68.7));
+    let (mut published, mut late) = (BTreeMap::new(), 0);
+    for record in play(&narrow, Arithmetic::Hollow, 1).records {
+        match record.fact {
+            Fact::Published { height, .. } => drop(published.insert(height, record.at_us)),
+            Fact::Delivered { node: 3, height: height @ 181.., .. } => {
+                late += usize::from(record.at_us - published[&height] > 1_500_000);
+            }
+            _ => {}
+        }
+    }
+    late
+}
+
+/// Open: see `journal/bugs/ne2-expiring-blocks-make-live-ones-late.md`.
+#[test]
+#[should_panic(expected = "live blocks are late")]
+fn a_stalling_node_on_a_narrow_line_gets_live_blocks_on_time_while_it_catches_up() {
+    let late = ["intact", "empty"].map(late_behind_a_narrow_line);
+    assert!(late[1] <= late[0], "live blocks are late: {late:?}");
 }

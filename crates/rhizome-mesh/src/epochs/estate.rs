@@ -158,6 +158,10 @@ impl Estate {
                 put_off.extend((!is_stray && !table.is_stored(name)).then_some((height, hash)));
             }
         }
+        pending
+            .iter()
+            .filter(|&&name| !table.is_stored(name))
+            .for_each(|name| denials.withdraw(name));
         claims.values_mut().for_each(|claims| claims.sort_by_key(|claim| Reverse(claim.weight)));
         let newest = claims.keys().next_back().copied().unwrap_or(Height::ZERO);
         let has_dropped = |sheet: &&Sheet| {
