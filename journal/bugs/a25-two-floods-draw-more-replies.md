@@ -8,4 +8,4 @@
 
 **Fix.** None was tried.
 
-**Test.** None. The audit's `strangers` plays one flood at a time.
+**Test.** `floods_of_probes_and_initiations_at_once_draw_about_13_mbit_at_most` in `crates/rhizome-link/tests/link/attacks.rs` is expected to fail. Simulated, it draws 14.5 Mbit/s if half of the flood forges a listed host, and 13.0 if none does. The audit's `strangers` plays one flood at a time.

@@ -6,11 +6,13 @@
 
 Two were simulated again before 0.5.0. With 256 KiB every 14 ms among 16 nodes at 20 % loss, the median node receives 1.48 and 1.54 on two seeds, but that load is outside the envelope, so no promise breaks.
 Four blocks of `scenarios/internet/ocean-500-bbr.toml` keep `lean`, at 1.36 on one seed.
+With a BBR flow on the producer's own line, twelve nodes at 20 % loss break it: 1.41 to 1.47 on four seeds.
+On one seed each, two nodes on 0.3 cores received 1.25, a roster with an `mtu` of 1,280 1.31, and 24 nodes with eight producers of 1 MiB 1.29.
 
 **Cause.** Untraced.
 
 **Fix.** None was tried.
 
-**Test.** None, since neither of those runs breaks `lean`.
+**Test.** `blocks_are_lean_beside_a_bbr_flow_on_the_producers_line` in `crates/rhizome-lab/tests/simulator/limits.rs` is expected to fail. The other settings have none, since they are outside the envelope or did not break `lean` in these runs.
 
 **Cost.** None.

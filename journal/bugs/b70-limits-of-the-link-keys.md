@@ -11,4 +11,5 @@
 | An idle link keeps a key for seven hours. | Keys step by packet number, so that rekeying needs no message. Such a key has sealed little but keepalives. Stepping by time changes the wire. |
 | The link key has two uses outside Noise. | No attack is known. [A third key in each entry](../direct-key.md) would end both, and would void every existing roster. |
 
-**Test.** None. Each is a property of the format, and `the_wire_format_matches_its_document` pins the link's.
+**Test.** `two_copies_of_a_node_give_an_eavesdropper_nothing_of_their_payloads` in `crates/rhizome-link/tests/link/attacks.rs` shows the first, and is expected to fail.
+The others have none: they say what a stolen key would open, or have no known attack, so a test could only repeat the format.

@@ -10,4 +10,5 @@
 | Whoever can reach the signer's socket can have blocks signed. | The socket's permissions are the guard, and [the manual](../../docs/operating.md#a-remote-signer) says how to set them. Authenticating requests changes the signer's protocol, and does not stop whoever controls the node. No height is signed twice either way. |
 | The timing of committing with the trapdoor is unmeasured. | The code is branch-free and reads its whole table. A measurement needs a quiet machine, and none was made. |
 
-**Test.** None.
+**Test.** `the_signer_signs_only_for_its_node` in `crates/rhizome/tests/processes/signer.rs` shows the second, and is expected to fail.
+The first has none, since the lab has no attacker that holds another node's key. The third is a missing measurement, with no known fault to show.

@@ -11,7 +11,8 @@ A witness that has waited for an absent one asks for 25 s longer, and so hears t
 
 Not naming inherited blocks would hide a winner from the next restored witness. Marking them in the answers does not help either: two restores after a true confirmation give the same marks.
 
-**Test.** `nor_does_one_that_a_second_witness_has_inherited_from_it` in `crates/rhizome-lab/tests/control_plane/returns.rs` was an expected failure. It now allows one `unconfirmed` before the 201, and no refusal.
+**Test.** `nor_does_one_that_a_second_witness_has_inherited_from_it` in `crates/rhizome-lab/tests/control_plane/returns.rs` was an expected failure. It now demands the 201 within 12 s, and no refusal.
+The 201 takes 10.4 s (simulated), so the first `PUT` still ends in `unconfirmed`, and `nor_does_that_one_cost_the_other_block_its_first_put` is expected to fail.
 
 **Cost.** The other block waits up to 10 s for each further heir. A block that has truly lost gets its 409 up to 25 s later.
 

@@ -14,3 +14,5 @@ With the second fix, `a_line_that_is_too_slow_for_all_blocks_delivers_steadily` 
 
 **Cost.** Such a node delivers out of order, and may leave a large block until smaller ones stop coming.
 In one audit in which the machine was also short of CPU, only two blocks came in 54 s. That is left to [busy machines](late-on-busy-machines.md).
+
+**Still open.** A slower line is used to under 80 %. Simulated, deliveries come up to 2.2 s later than that allows on all of four seeds at 12 Mbit/s, and up to 0.8 s on one of four at 20. `so_does_a_line_of_12_mbit`, in the same file, is expected to fail.

@@ -17,7 +17,7 @@ times too fast. After a slow time, paths stay marked as narrow. The audit's case
 
 **Cost.** A burst of loss can cut a fast uplink for a moment. At 1,000 Mbit/s with bursts of 80 % the median delivery went from 535 to 606 ms, and the p99 from 939 to 971, on four seeds.
 
-**Still open.** The block after a sudden fall can still take 1.6 s. A ceiling at the lower rate avoids the fall. The blocks after a heal were not traced, and have an expected failure:
+**Still open.** The block after a sudden fall can still take 1.6 s. A ceiling at the lower rate avoids the fall. The blocks after a heal were not traced, and `the_blocks_after_an_outage_are_on_time_without_any_grace` is expected to fail:
 [the checker](k13-checker-passes-breaches.md) still gives 6 s of grace after a heal. Not judging the downlink while senders are congested gained only 30 ms.
 
 Since the epochs, the fall to 200 Mbit/s is on time on seeds 22 to 120, at up to 1,489 ms in those that were read. Nothing was fixed, so that is chance. The second test has lost its expected failure, and plays them all.

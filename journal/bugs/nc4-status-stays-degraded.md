@@ -15,4 +15,5 @@
 
 **Fix.** None was tried. [The manual](../../docs/operating.md#a-third-of-the-stake-is-gone) says what to wait for in the first case.
 
-**Test.** None.
+**Test.** `a_refounding_that_keeps_a_lost_producers_entry_leaves_no_link_missing` in `crates/rhizome/tests/processes/epochs.rs` shows the first, and is expected to fail.
+The second has none yet. The last two cannot have one until they are traced.

@@ -19,6 +19,6 @@ In 3 the transport's `accept` answers from the listed header, and asks no witnes
 **Still open: 1 and 2.** The witnesses have shut the height because they cannot tell which block was confirmed, and the only record is gone. So a 200 could be a second one, and a 503 could never end.
 The answer stays 409 `too_old`, which says that the network is past the height. A new code would say more, but programs that know the present two would stop at it.
 
-**Test.** `crates/rhizome-lab/tests/control_plane/repeated_puts.rs`. The first is expected to fail, and the mixes count its kind as `ForgottenRefused`.
+**Test.** `crates/rhizome-lab/tests/control_plane/repeated_puts.rs`. `they_get_no_409_after_a_lost_disk_and_a_refounding` shows the first way and is expected to fail, and the mixes count its kind as `ForgottenRefused`.
 
 **Cost.** Such a conflict takes a round trip, and is a 503 while no quorum is in reach.

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rhizome_mesh::{Admission, Header, Positions, Schedule};
 
@@ -235,24 +236,35 @@ fn a_founder_with_a_backup_from_before_the_others_joined_copies_from_them() {
     }
 }
 
+/// After so long, a `PUT` says `unconfirmed`.
+const ONE_PUT: Duration = Duration::from_secs(10);
+
 #[test]
 fn a_stray_that_a_large_witness_has_inherited_shuts_out_no_other_block() {
-    restart_beside_a_stray(&[2]);
+    assert!(restart_beside_a_stray(&[2]) < ONE_PUT);
 }
 
 #[test]
 fn nor_does_one_that_a_second_witness_has_inherited_from_it() {
-    restart_beside_a_stray(&[2, 1]);
+    assert!(restart_beside_a_stray(&[2, 1]) < ONE_PUT + Duration::from_secs(2));
 }
 
 /// Open: see `journal/bugs/kd6-second-heir-keeps-a-stray.md`.
 #[test]
-#[should_panic = "the other block is not confirmed"]
+#[should_panic = "it is unconfirmed with all witnesses up"]
+fn nor_does_that_one_cost_the_other_block_its_first_put() {
+    assert!(restart_beside_a_stray(&[2, 1]) < ONE_PUT, "it is unconfirmed with all witnesses up");
+}
+
+/// Open: see `journal/bugs/kd6-second-heir-keeps-a-stray.md`.
+#[test]
+#[should_panic = "the other block is refused"]
 fn nor_does_it_after_the_first_heir_has_restarted_again() {
     restart_beside_a_stray(&[2, 1, 2]);
 }
 
-fn restart_beside_a_stray(nodes: &[usize]) {
+/// Gives the time from the absent witness's return until the other block is confirmed.
+fn restart_beside_a_stray(nodes: &[usize]) -> Duration {
     let mut all = members(4, 2);
     all.iter_mut().zip([20, 20, 40, 20]).for_each(|(member, stake)| member.stake = stake);
     let mut net = running(4, roster(all, Schedule::Any).with_positions(Positions::Trusted));
@@ -274,14 +286,16 @@ fn restart_beside_a_stray(nodes: &[usize]) {
     assert!(!net.nodes[2].disk.inherited.is_empty());
     assert!(put(&mut net, 1, 1).is_err_and(|error| error.starts_with("Unconfirmed")));
     cut_off(&mut net, []);
-    // Each heir learns of the stray from the one before.
-    for _ in 1..nodes.len() {
-        let answer = net.confirm(1, 1).result().map_err(|error| format!("{error:?}"));
-        assert!(answer.err().is_none_or(|error| error.starts_with("Unconfirmed")), "it is refused");
-    }
-    assert!(net.confirm(1, 1).is_safe(), "the other block is not confirmed");
+    let healed_at = net.now;
+    let mut answers = (0..6).map(|_| net.confirm(1, 1).result().map_err(|it| format!("{it:?}")));
+    let answer =
+        answers.find(|it| !it.as_ref().is_err_and(|error| error.starts_with("Unconfirmed")));
+    assert_eq!(answer.expect("a final answer"), Ok(()), "the other block is refused");
+    let waited = net.now - healed_at;
+    assert!(net.confirm(1, 1).is_safe());
     net.start(2);
     assert!(net.confirm(1, 1).is_safe(), "after another start");
+    waited
 }
 
 #[test]

@@ -20,11 +20,12 @@ fn unless_held(run: Run, promises: &[&str]) -> Vec<String> {
     Vec::from_iter((!is_held).then(|| report.to_string()))
 }
 
-/// When a node delivers each of 20 blocks, earliest first. They are published within 40 s, and its line
-/// carries one in about 2.8 s.
-fn slow_deliveries(seed: u64) -> Vec<Duration> {
+/// When a node delivers each of 20 blocks, earliest first. They are published within 40 s, and a line of
+/// 30 Mbit/s carries one in about 2.8 s.
+fn slow_deliveries(seed: u64, mbit: u64) -> Vec<Duration> {
     let mesh = "nodes = 8\nblocks = 20\nwarmup_s = 12\nlinks.loss = 0.02";
-    let run = run(seed, &format!("{mesh}\ngroup = [{{ among = 'node:5', downlink_mbit = 30 }}]"));
+    let run =
+        run(seed, &format!("{mesh}\ngroup = [{{ among = 'node:5', downlink_mbit = {mbit} }}]"));
     let rows = run.trace.iter().filter(|row| row.node == 5);
     let times = rows.filter_map(|row| Some(Duration::from_secs(2 * row.height - 2) + row.latency?));
     let mut times: Vec<_> = times.collect();
@@ -35,19 +36,32 @@ fn slow_deliveries(seed: u64) -> Vec<Duration> {
 #[test]
 fn a_line_that_is_too_slow_for_all_blocks_still_delivers_some() {
     assert_none_breaks(1..=4, |&seed| {
-        let delivered = slow_deliveries(seed).partition_point(|&at| at < Duration::from_secs(40));
+        let delivered =
+            slow_deliveries(seed, 30).partition_point(|&at| at < Duration::from_secs(40));
         Vec::from_iter((delivered < 9).then(|| format!("{delivered} blocks in 40 s")))
     });
 }
 
-/// As in the audit: a block takes 2.63 s on the wire, and each delivery may be 1.5 s late.
+/// As in the audit: a block takes 2.63 s on a wire of 30 Mbit/s, and each delivery may be 1.5 s late.
+fn falls_behind_its_line(seed: u64, mbit: u64) -> bool {
+    let due = |count: u64| Duration::from_millis(2630 * 30 / mbit * count * 5 / 4 + 1500);
+    slow_deliveries(seed, mbit).into_iter().zip(1..).any(|(at, count)| at > due(count))
+}
+
 #[test]
 fn a_line_that_is_too_slow_for_all_blocks_delivers_steadily() {
     assert_none_breaks(1..=4, |&seed| {
-        let due = |count: u64| Duration::from_millis(2630 * count * 5 / 4 + 1500);
-        let is_late = slow_deliveries(seed).into_iter().zip(1..).any(|(at, count)| at > due(count));
-        Vec::from_iter(is_late.then(|| "under 80 % of its line".to_owned()))
+        Vec::from_iter(falls_behind_its_line(seed, 30).then(|| "under 80 % of its line".to_owned()))
     });
+}
+
+/// Open: see `journal/bugs/n01-slow-node-delivers-nothing.md`.
+#[test]
+#[should_panic(expected = "under 80 % of its line")]
+fn so_does_a_line_of_12_mbit() {
+    for seed in 1..=4 {
+        assert!(!falls_behind_its_line(seed, 12), "under 80 % of its line, on seed {seed}");
+    }
 }
 
 #[test]

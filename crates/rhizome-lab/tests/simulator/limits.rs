@@ -143,6 +143,26 @@ fn small_blocks_are_lean_when_the_loss_comes_in_partial_bursts() {
     assert_kept("lean", &["lean-bursts-small"]);
 }
 
+/// See `journal/bugs/b100-other-breaches-of-lean.md`.
+#[test]
+#[should_panic(expected = "broke lean")]
+fn blocks_are_lean_beside_a_bbr_flow_on_the_producers_line() {
+    let beside = scenario(
+        "nodes = 12\nblocks = 4\nwarmup_s = 8\nmbit = 500\nlinks.loss = 0.2
+         fault = [{ do = 'traffic', nodes = 'producers', flow = 'bbr', at_s = 0.8 }]",
+    );
+    assert_never_broken("lean", on_seeds_up_to(4, beside));
+}
+
+/// See `journal/bugs/b72-floods-within-the-rations.md`.
+#[test]
+#[should_panic(expected = "broke lean")]
+fn blocks_are_lean_beside_two_cloggers() {
+    let mut clogged = scenario(include_str!("../../../../scenarios/attacks/clogger.toml"));
+    clogged.links.loss = Some(0.1);
+    assert_never_broken("lean", on_seeds_up_to(6, clogged));
+}
+
 #[test]
 #[should_panic(expected = "broke lean")]
 fn rare_blocks_are_lean() {

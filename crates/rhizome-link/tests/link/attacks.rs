@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use rhizome_link::{Dropped, Endpoint, Event, Time};
+use rhizome_link::{Class, Dropped, Endpoint, Event, Time, ip_overhead};
 
 use crate::net::{Net, Overheard, STRANGER, address, config, contact, id, ms};
 
@@ -131,6 +131,47 @@ fn nothing_that_a_stranger_can_send_is_amplified() {
             assert!(sent <= datagram.bytes.len());
         }
     }
+}
+
+/// Open: see `journal/bugs/a25-two-floods-draw-more-replies.md`. The promise is "about 13".
+#[test]
+#[should_panic(expected = "the floods draw too much")]
+fn floods_of_probes_and_initiations_at_once_draw_about_13_mbit_at_most() {
+    let start = Time::ZERO + ms(10_000);
+    let [mut node, mut caller] = [0, 1].map(|at| Endpoint::new(start, config(at, [at as u8; 32])));
+    caller.probe(start, &contact(0), 1);
+    caller.dial(start, &contact(0), 0);
+    let mut flood = [Vec::new(), Vec::new()];
+    flood.iter_mut().for_each(|datagram| _ = caller.poll_transmit(start, datagram));
+    let (mut bits, mut ports) = (0, (1..=u16::MAX).cycle());
+    // The first 200 ms use up the bursts. Half of the flood seems to come from the caller's host.
+    for millis in 0..1200 {
+        let now = start + ms(millis);
+        for host in [STRANGER.ip(), address(1).ip()] {
+            for (datagram, port) in flood.iter().cycle().take(30).zip(&mut ports) {
+                let (from, mut reply) = (SocketAddr::new(host, port), Vec::new());
+                node.handle_datagram(now, from, &mut datagram.clone(), |_| Some(contact(1)));
+                if node.poll_transmit(now, &mut reply).is_some() && millis >= 200 {
+                    bits += (reply.len() + ip_overhead(from)) * 8;
+                }
+            }
+        }
+    }
+    assert!(bits < 13_500_000, "the floods draw too much: {bits} bit/s");
+}
+
+/// Open: see `journal/bugs/b70-limits-of-the-link-keys.md`. Two runs on one seed end with the same memory.
+#[test]
+#[should_panic(expected = "both copies use one key stream")]
+fn two_copies_of_a_node_give_an_eavesdropper_nothing_of_their_payloads() {
+    let [first, second] = [0x00, 0xff].map(|byte| {
+        let (mut net, mut datagram) = (Net::star(2, ms(20), 0.0, 1), Vec::new());
+        net.act(0, |node, now| node.seal(now, id(1), Class::Bulk, &[byte; 64], &mut datagram))
+            .expect("a link");
+        datagram
+    });
+    let difference = Vec::from_iter(first.iter().zip(second).map(|(a, b)| a ^ b));
+    assert!(difference.windows(64).all(|it| it != [0xff; 64]), "both copies use one key stream");
 }
 
 #[test]

@@ -192,3 +192,32 @@ fn a_dead_half_is_replaced_by_a_refounding() {
     [0, 1, 4].into_iter().for_each(|node| network.nodes[node].await_blocks([6]));
     network.nodes[4].await_blocks(1..=3);
 }
+
+/// Open: see `journal/bugs/nc4-status-stays-degraded.md`.
+#[test]
+#[should_panic(expected = "the retired entry counts as a missing link")]
+fn a_refounding_that_keeps_a_lost_producers_entry_leaves_no_link_missing() {
+    let (mut network, mut members) = laid_out(5, |layout| layout.nodes[4].producer = true);
+    let before =
+        roster(Schedule::Any, &members, &[0, 1, 2, 3, 4]).with_positions(Positions::Trusted);
+    network.nodes.iter_mut().for_each(|node| start_with(node, &before));
+    network.spread([1]);
+    network.nodes.truncate(3);
+
+    (members[4].stake, members[4].last_height) = (0, Some(1));
+    let after = roster(Schedule::Any, &members, &[0, 1, 2, 4]).with_positions(Positions::Trusted);
+    let (node, file) = (&network.nodes[0], network.dir.path().join("next.toml"));
+    fs::write(&file, after.to_toml()).unwrap();
+    text(client(node, &["roster", "refound", "--above", "1"]).arg("--roster").arg(&file));
+    for node in &network.nodes {
+        fs::copy(&file, roster_file(node)).unwrap();
+        text(&mut client(node, &["reload"]));
+    }
+    await_epoch(node, 1_000_000, 3);
+    network.spread([2]);
+    eventually("it has links to just those that run", || {
+        (node.get("/v1/status").json()["neighbours"] == 2).then_some(())
+    });
+    let said = await_status(node, &["state    ready"]);
+    assert!(!said.contains("links to only"), "the retired entry counts as a missing link:\n{said}");
+}

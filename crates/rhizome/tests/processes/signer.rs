@@ -292,6 +292,19 @@ fn the_signer_refuses_bad_requests_and_does_not_start_without_its_record() {
     network.spread([6]);
 }
 
+/// Open: see `journal/bugs/b71-what-a-remote-signer-does-not-guard.md`. The caller has no key of the node's.
+#[test]
+#[should_panic(expected = "a stranger has a block signed")]
+fn the_signer_signs_only_for_its_node() {
+    let (network, _, home) = started(1, 1);
+    let _signer = home.start("signer", &["1"]);
+    network.spread([1]);
+    let (height, hash) = (Height(2), BlockHash::of(b"a stranger's"));
+    let forged = Header { height, hash, ..header(&network.nodes[0], 1) };
+    let answer = SocketSigner { path: home.0.join("signer") }.sign(&forged);
+    assert!(answer.is_err(), "a stranger has a block signed");
+}
+
 #[test]
 fn the_command_names_a_signers_new_record_and_goes_on_once_the_node_has_its_height() {
     let (network, _, home) = started(1, 1);
