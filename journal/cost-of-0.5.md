@@ -62,7 +62,6 @@ Each bug's file has its own cost. These are the largest, and most were not timed
 | A producer that has lost its disk, and a standby, sign nothing until the operator gives a height. Every start takes two more round trips. | [Numbered starts](numbered-starts.md#costs) |
 | A 404 is a 503 while a third of the stake is away, or an archive is silent. | [RC2](bugs/rc2-one-restored-witness-denies-a-block.md), [B20](bugs/b20-silence-counts-as-no.md) |
 | A witness with an old or empty disk is out of office until it has copied its window. | [Custody](custody.md) |
-| While the window has a block without a quorum, a restarted witness is healthy 10 s later, and an emptied one takes office 10 s later. | [ND1](bugs/nd1-receipt-outlives-its-disk.md) |
 | A follower or a hidden member is not ready while over half of its pins are down. | [CO4](bugs/co4-one-lying-pin-denies-a-block.md) |
 | A node may keep several windows on its disk: of inherited blocks, abandoned ones and those after a leap. | [Custody](custody.md), [leaps](leaps.md) |
 | A record waits for the syncs of both logs. A segment and a remote signature take a second sync. | [B57](bugs/b57-bad-sector-needs-an-operator.md), [B16](bugs/b16-lost-segments-free-a-signed-height.md) |

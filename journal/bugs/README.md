@@ -109,7 +109,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each. Findings that are one bug share a file.
 
-## Open (44)
+## Open (45)
 
 | Bug | Found by |
 |---|---|
@@ -154,11 +154,12 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [NA1. A producer that restarts just after its word is outdated again](na1-restart-undoes-a-fresh-word.md) | a tester of the core |
 | [NC1, NC2. Blocks that all witnesses have are marked as abandoned](nc1-refounding-abandons-stored-blocks.md) | a tester of the operator's tools |
 | [NC4. `status` stays degraded at a sound node](nc4-status-stays-degraded.md) | testers of the operator's tools and of the witnesses |
+| [ND1. A receipt outlives the disk that gave it, and a height gets two 201s](nd1-receipt-outlives-its-disk.md) | a tester of [KD6](kd6-second-heir-keeps-a-stray.md)'s fix |
 | [NE2. A starved node on a narrow line gets live blocks late while it catches up](ne2-expiring-blocks-make-live-ones-late.md) | a tester of [ME3](me3-hiccups-slow-down-catch-up.md)'s fix |
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (54)
+## Partly fixed (53)
 
 | Bug | Found by |
 |---|---|
@@ -202,7 +203,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [N5 and P10. The first blocks after lines change are late](n05-block-after-a-change-of-lines-is-late.md) | outside review |
 | [N6. `lean` breaks when the loss comes in partial bursts](n06-partial-bursts-break-lean.md) | outside review |
 | [N8, K10 and P11. Policers and narrow shared lines drop far more than a tenth](n08-policers-are-flooded.md) | outside review |
-| [ND1. A receipt outlives the disk that gave it, and a height gets two 201s](nd1-receipt-outlives-its-disk.md) | a tester of [KD6](kd6-second-heir-keeps-a-stray.md)'s fix |
 | [O8. A follower gets 404 by hash for blocks that a reachable member holds](o08-follower-denies-a-block.md) | a tester of the operator's tools |
 | [OP5. A reload during a signature stops the chain one window later](op5-reload-misses-the-block-being-signed.md) | an outside tester of the operator's tools |
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |

@@ -16,8 +16,6 @@ pub const ON_TIME: Duration = Duration::from_millis(1500);
 pub const STALE_AFTER: Duration = Duration::from_secs(5);
 /// A node that has not run for this long was frozen, and what it heard before no longer counts.
 pub const FROZEN_AFTER: Duration = Duration::from_secs(1);
-/// A producer waits this long for a block's receipts, and counts none from an earlier wait.
-pub const RECEIPTS_LAST: Duration = Duration::from_secs(10);
 /// How long a node that could act on the answers it has waits for further members, who may know more.
 pub const LISTEN_FOR: Duration = Duration::from_secs(1);
 

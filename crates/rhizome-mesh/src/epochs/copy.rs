@@ -9,15 +9,12 @@
 //! Invariants, at a height that was confirmed before:
 //! - A witness in office gives no receipt for another block.
 //! - It has stored the confirmed one, if the height is in its window.
-//!
-//! A receipt that a lost disk gave may still complete a quorum for [`RECEIPTS_LAST`]. So a block that has no quorum yet
-//! is asked about again after that time, unless the witness has stored it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
-use rhizome_multicast::time::{LISTEN_FOR, RECEIPTS_LAST};
+use rhizome_multicast::time::LISTEN_FOR;
 use rhizome_overlay::PublicKey;
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::{self, Spans};
@@ -54,8 +51,6 @@ pub(super) struct Copy {
     progress: (usize, Time),
     /// When each sheet was first seen complete.
     completed_at: BTreeMap<PeerId, Time>,
-    /// The members whose sheets were begun once no receipt from before the start could count any more.
-    renewed: BTreeSet<PeerId>,
     /// What the complete sheets add up to, for each way by which they are enough.
     estates: Vec<(Way, Estate)>,
     /// What this node lacks by the shortest of those ways.
@@ -79,17 +74,8 @@ pub(super) struct Rest {
     pub put_off: BTreeMap<Height, BlockHash>,
     /// The open heights of inherited blocks, which a witness that has yet to answer may [refute](Estate::refuted).
     pub refutable: BTreeSet<Height>,
-    /// See [`Estate::pending`].
-    pub pending: BTreeSet<Height>,
     /// Most of the other witnesses have yet to answer.
     pub is_bare: bool,
-}
-
-impl Rest {
-    /// How many blocks the witness may yet have to copy.
-    pub fn blocks_to_copy(&self) -> usize {
-        self.put_off.len() + self.pending.len()
-    }
 }
 
 pub(super) enum Conclusion {
@@ -110,7 +96,6 @@ impl Copy {
             floors_at: now,
             asked: Vec::new(),
             progress: (0, now),
-            renewed: BTreeSet::new(),
             denials: Denials::default(),
             heard_all_at: None,
             completed_at,
@@ -144,7 +129,6 @@ impl Copy {
         for member in outdated {
             self.survey.forget(member);
             self.completed_at.remove(&member);
-            self.renewed.extend((now - self.began >= RECEIPTS_LAST).then_some(member));
             self.estates.clear();
         }
         self.asked = members.keys().copied().collect();
@@ -174,12 +158,6 @@ impl Copy {
     fn awaits_sheets(&self) -> bool {
         let complete = BTreeSet::from_iter(self.survey.sheets().map(|(member, _)| member));
         self.asked.iter().any(|member| !complete.contains(member))
-    }
-
-    /// The heights at which a receipt from before the start may yet confirm a block that this node lacks.
-    fn pending(&self, estate: &Estate, table: &Table) -> BTreeSet<Height> {
-        let is_early = self.survey.sheets().any(|(member, _)| !self.renewed.contains(&member));
-        if is_early { estate.pending(table).collect() } else { BTreeSet::new() }
     }
 
     /// See [`Estate::refuted`].
@@ -220,11 +198,10 @@ impl Copy {
                 .map(|(&at, &hash)| (at, hash))
                 .collect(),
             refutable: inherited.filter(is_refutable).map(|name| name.height).collect(),
-            pending: self.pending(estate, table),
             is_bare: *way == Way::BareReturn,
         });
         self.rest = rest
-            .filter(|rest| rest.is_bare || rest.blocks_to_copy() > 0 || !rest.refutable.is_empty());
+            .filter(|rest| rest.is_bare || !rest.put_off.is_empty() || !rest.refutable.is_empty());
         self.owed = Owed::default();
         self.rest.is_some()
     }
@@ -270,7 +247,6 @@ impl Copy {
                     rest.is_bare
                         || rest.put_off.contains_key(&height)
                         || rest.refutable.contains(&height)
-                        || rest.pending.contains(&height)
                 })
             };
             let estate = |way| (way, Estate::of(&sources(way), asked, &mut self.denials, table));
@@ -280,12 +256,7 @@ impl Copy {
         let waited = now - *self.enough_at.get_or_insert(now);
         let awaits_sheets = self.awaits_sheets();
         let owed = |(way, estate): &(Way, Estate)| {
-            let mut owed = estate.owed(table, has_heard_all || waited >= LISTEN_FOR, awaits_sheets);
-            if !is_returning && (candidate.post.phase == Phase::Empty || candidate.may_have_served)
-            {
-                owed.count += self.pending(estate, table).len();
-            }
-            (*way, owed)
+            (*way, estate.owed(table, has_heard_all || waited >= LISTEN_FOR, awaits_sheets))
         };
         let owed = Vec::from_iter(self.estates.iter().map(owed));
         if let Some(stored) = owed.iter().map(|(_, owed)| owed.irrefutable_stored).max()

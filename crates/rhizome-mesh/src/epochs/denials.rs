@@ -58,11 +58,6 @@ impl Denials {
         refuted
     }
 
-    /// Drops the denials of a block that this witness does not inherit now. If it does later, those were too early.
-    pub fn withdraw(&mut self, name: &BlockName) {
-        self.deniers.remove(name);
-    }
-
     /// Whether an inherited block has turned out to be a stray.
     pub fn refutes(&self, name: &BlockName) -> bool {
         self.refuted.contains(name)

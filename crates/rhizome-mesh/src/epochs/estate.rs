@@ -84,8 +84,6 @@ pub(super) struct Estate {
     claims: BTreeMap<Height, Vec<Claim>>,
     /// See [`Table::before_leap_among`].
     before_leap: Height,
-    /// The blocks that sources hold and that have had no quorum so far.
-    pending: Vec<BlockName>,
     /// A block is left out, which a further source may yet show to be confirmed.
     has_strays: bool,
     /// Such blocks that are only put off, and are not stored.
@@ -139,9 +137,7 @@ impl Estate {
         }
         // Most blocks have the same holders, and each test weighs whole sets.
         let (mut verdicts, mut claims) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        let (mut has_strays, mut put_off, mut pending) = (false, BTreeMap::new(), Vec::new());
-        let floors = sources.sheets.values().map(|sheet| sheet.floor);
-        let floor = floors.fold(table.floor(), Height::max);
+        let (mut has_strays, mut put_off) = (false, BTreeMap::new());
         for (&name @ BlockName { height, hash }, holders) in &holders {
             let holds = |key: &PublicKey| holders.binary_search(&key).is_ok();
             let blind = Vec::from_iter(
@@ -150,7 +146,6 @@ impl Estate {
             let Verdict { may_be_confirmed, is_stray, may_put_off, weight, backing } = *(verdicts
                 .entry((holders, blind)))
             .or_insert_with(|| Verdict::of(sources, height, &holds, table));
-            pending.extend(((!may_be_confirmed || is_stray) && height > floor).then_some(name));
             if may_be_confirmed && !is_stray && !may_put_off {
                 claims.entry(height).or_default().push(Claim { hash, weight, backing });
             } else if may_be_confirmed && height > table.floor() {
@@ -158,10 +153,6 @@ impl Estate {
                 put_off.extend((!is_stray && !table.is_stored(name)).then_some((height, hash)));
             }
         }
-        pending
-            .iter()
-            .filter(|&&name| !table.is_stored(name))
-            .for_each(|name| denials.withdraw(name));
         claims.values_mut().for_each(|claims| claims.sort_by_key(|claim| Reverse(claim.weight)));
         let newest = claims.keys().next_back().copied().unwrap_or(Height::ZERO);
         let has_dropped = |sheet: &&Sheet| {
@@ -170,13 +161,7 @@ impl Estate {
         };
         let is_short = claims.len() < table.retain() && sources.sheets.values().any(has_dropped);
         let before_leap = table.before_leap_among(claims.keys().rev().copied());
-        Estate { claims, before_leap, pending, has_strays, put_off, refuted, is_short }
-    }
-
-    /// The heights of the blocks that have had no quorum so far, and that this node lacks.
-    pub fn pending(&self, table: &Table) -> impl Iterator<Item = Height> {
-        let is_lacked = |name: &&BlockName| name.height > table.floor() && !table.is_stored(**name);
-        self.pending.iter().filter(is_lacked).map(|name| name.height)
+        Estate { claims, before_leap, has_strays, put_off, refuted, is_short }
     }
 
     /// The blocks at a height, the likeliest first.

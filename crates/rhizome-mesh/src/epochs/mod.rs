@@ -284,7 +284,7 @@ impl Epochs {
             is_witness: witnesses.contains(&self.me),
             is_in_office: own.is_in_office(),
             blocks_to_copy: (self.owed().map_or(0, |owed| owed.count))
-                .max(self.rest().map_or(0, Rest::blocks_to_copy)),
+                .max(self.rest().map_or(0, |rest| rest.put_off.len())),
             is_changing,
             change_waits_for: concerned
                 .into_iter()
