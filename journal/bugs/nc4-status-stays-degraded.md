@@ -16,4 +16,4 @@
 **Fix.** None was tried. [The manual](../../docs/operating.md#a-third-of-the-stake-is-gone) says what to wait for in the first case.
 
 **Test.** `a_refounding_that_keeps_a_lost_producers_entry_leaves_no_link_missing` in `crates/rhizome/tests/processes/epochs.rs` shows the first, and is expected to fail.
-The second has none yet. The last two cannot have one until they are traced.
+So is `such_a_node_does_not_doubt_the_roster_that_all_have` in `disowning.rs` there, for the second. The last two cannot have one until they are traced.

@@ -7,6 +7,7 @@ use std::{fs, thread};
 use rhizome_node::{BlockHash, Member, Positions, Roster, Schedule};
 
 use crate::commands::client;
+use crate::epochs::await_status;
 use crate::membership::{
     gaps_before, laid_out, reload, reload_disowning, roster, roster_file, start_with,
 };
@@ -107,6 +108,26 @@ fn a_node_that_lacks_disowned_blocks_names_the_cause_and_reports_each_as_a_gap()
     eventually("the watermark passes", || (empty.block(7).status == 410).then_some(()));
     assert_eq!(producer.publish(21, &block(21)).status, 201);
     assert_eq!(gaps_before(empty, 21), [(2, 2), (4, 4), (6, 6)]);
+}
+
+/// Open: see `journal/bugs/nc4-status-stays-degraded.md`.
+#[test]
+#[should_panic(expected = "the newest roster is called out of date")]
+fn such_a_node_does_not_doubt_the_roster_that_all_have() {
+    let (mut network, members) = after_six_turns();
+    let without = taking_turns(&members, &[0, 2, 3, 4, 5]);
+    drop(network.nodes.remove(1));
+    network.nodes.iter().for_each(|node| drop(reload_disowning(node, &without)));
+    let empty = &mut network.nodes[4];
+    empty.kill();
+    fs::remove_dir_all(&empty.files.data_dir).unwrap();
+    empty.start();
+    empty.await_blocks([1, 3, 5]);
+    for _ in 0..100 {
+        let said = await_status(empty, &["state"]);
+        assert!(!said.contains("is it out of date?"), "the newest roster is called out of date");
+        thread::sleep(Duration::from_millis(100));
+    }
 }
 
 #[track_caller]
