@@ -165,6 +165,6 @@ Nobody has read its own edits, or the expected failures that it added for A25, B
 | `nor_does_one_that_a_second_witness_has_inherited_from_it` | **Was weaker; tightened; an open bug** | It had demanded a 201 for the first `PUT` after the heal, and the fix let it take two, or 20 s. The 201 comes after 10.4 s, where one heir needs 0.9. It is now held to 12 s, and the old demand is [an expected failure](bugs/kd6-second-heir-keeps-a-stray.md). |
 | `nor_does_it_after_the_first_heir_has_restarted_again` | **Was too easy; tightened** | A third `unconfirmed` gave the same message as the 409 that it is to show. It now waits for a final answer, which is a conflict after 25.9 s. |
 | `spare_fragments_follow_a_loss_that_begins_while_blocks_flow` | Sound | Its workload changed, and it gained a deadline for each block. It fails with its fix taken out. It plays one seed. |
-| `a_block_that_is_cancelled_while_it_waits_*`, `short_windows_that_are_replaced_in_turn_*`, `a_witness_stores_a_block_that_the_receipt_*` | Sound | Each fails with its fix taken out; the second was tried only against its later fix. The third was rewritten after that run, and is stricter: the block must still be stored 30 s later. |
+| `a_block_that_is_cancelled_while_it_waits_*`, `short_windows_that_are_replaced_in_turn_*`, `a_witness_stores_a_block_that_the_receipt_*` | Sound | Each fails with its fix taken out; the second was tried only against its later fix. The fix of the third [was then undone](bugs/nd1-receipt-outlives-its-disk.md), and it is now an expected failure. |
 | `a_witness_that_stays_down_for_a_whole_wait_*` | Sound | It shows that the old receipt confirms nothing. Its last assertion then checks nothing. |
 | The expected failures of B11, NA1, NC1 and ND1 | Sound, by reading | Each has the message of its last assertion. NC1's second would pass if nothing were marked, which is the cure. |
