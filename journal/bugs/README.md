@@ -26,7 +26,7 @@ These are the open and partly fixed bugs, worst first.
 |---|---|
 | A witness that returns with an empty or old disk within 10 s [can lack a block that its old receipt confirms](nd1-receipt-outlives-its-disk.md). After a second such disk, the height can get another 201. | Leave it down for 15 s. |
 | A producer that has no record of a 201 [answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) after a refounding, or a handover that shut the height. | Fetch the block by hash before you believe a 409. |
-| If two witnesses restart three times between them while a third is away, and one has a third of the stake, [a block that the judges refuse can get the true leader's a 409](kd6-second-heir-keeps-a-stray.md). | Go on to a later height. |
+| If two witnesses restart three times between them while a third is away, and one has a third of the stake, [a block that the judges refuse can get the true leader's a 409](kd6-second-heir-keeps-a-stray.md). After two restarts its first `PUT` can end in `unconfirmed`. | Put it again, or go on to a later height. |
 | If all witnesses lose the files of a disputed height's confirmed block, [nodes say "ready" without it](losers-header-outlasts-lost-copies.md). | Ask for it by hash. |
 | Just after a roster of three with two witnesses has grown, [one restored backup can give a false 404](ka3-one-of-two-witnesses-denies-a-block.md). | Give that witness an empty disk instead. |
 | Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
@@ -81,7 +81,7 @@ These are the open and partly fixed bugs, worst first.
 | What you see | What to do |
 |---|---|
 | A third of the members, even with no stake, [can keep a new network from starting](co10-members-without-stake-stop-a-founding.md). | Found it without them, and admit them later. |
-| `cut-off`: [bad pieces that are never used can go unseen](m11-bad-pieces-go-unseen.md), and [a crash can give a polluter another batch](crash-before-a-ban-is-synced.md). | Nothing. None is used or passed on. |
+| `cut-off`: [bad pieces that are never used can go unseen](m11-bad-pieces-go-unseen.md), and [a crash can give a polluter another batch](crash-before-a-ban-is-synced.md). On a busy machine [one was once served 27 ms too long](b93-polluter-is-served-late.md). | Nothing. None is used or passed on. |
 | A member beside the producer that sends undecodable pieces, or several that lie about everything, [add about 200 ms to the p99](attackers-cost-over-a-quarter.md). | Nothing. Blocks stay on time. |
 | [Copies of session keys](admitted-session-keys-not-wiped.md) may stay on the stack. | Turn core dumps and swap off. |
 | [Cloned nodes repeat nonces, and some keys live long](b70-limits-of-the-link-keys.md). [A remote signer](b71-what-a-remote-signer-does-not-guard.md) does not guard against a stolen key file, or whoever reaches its socket. [The cryptography is unaudited](b61-curve-code-is-unaudited.md). | Never run two copies of a memory snapshot, and guard the socket. |
@@ -109,7 +109,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each. Findings that are one bug share a file.
 
-## Open (45)
+## Open (46)
 
 | Bug | Found by |
 |---|---|
@@ -135,6 +135,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [B75. An eavesdropper can repeat a pin's pass](b75-repeated-pass-finds-a-hidden-member.md) | the list of known bugs, as the rest of [L5](l05-stranger-finds-a-hidden-member.md) and [L2](l02-replies-fill-the-send-buffer.md) |
 | [B76. After a double signature, a plain `GET` goes on giving the loser](b76-plain-get-gives-the-loser.md) | the project |
 | [B77. A node with an empty or old disk delivers blocks again](b77-lost-disk-delivers-again.md) | the project |
+| [B93. A node served a polluter for 27 ms too long](b93-polluter-is-served-late.md) | the project, in [a run of 1,499 real nodes](../three-thousand.md) of 0.3.0 |
 | [CO10. Two members with no stake keep a new network from starting](co10-members-without-stake-stop-a-founding.md) | an outside tester of the core |
 | [A crash before a ban is synced gives the peer another batch](crash-before-a-ban-is-synced.md) | outside review |
 | [A large block from a far holder takes over 3 s by hash](far-large-block-is-late-by-hash.md) | measuring the fix of [C21](c21-false-offers-hide-a-holder.md) |

@@ -21,5 +21,6 @@ A host must repeat what matters after a restart anyway, since a message that the
 The rule also trusts the sender's clock to run. If a hypervisor stops that clock while the addressee restarts, a message whose receipt was lost can come twice. That is from reading.
 
 **Test.** `a_vote_that_is_sent_just_after_its_addressees_restart_arrives` in `crates/rhizome-multicast/src/messages/votes/tests/mod.rs` is expected to fail. The audit's `votes_arrive` does not excuse such a loss.
+The simulator's `votes_reach_hidden_members_and_none_comes_twice_while_nodes_restart` lost one vote on `1bf07e70`, where a fix that was later undone had changed the draws. That may be this bug, and was not traced.
 
 **Cost.** None.
