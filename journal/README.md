@@ -188,6 +188,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Mutations](mutations.md) | current | |
 | [Baselines](baselines.md) | current | |
 | [What the fixes of 0.5.0 cost](cost-of-0.5.md) | current | |
+| [The last check of 0.5.0](final-check-0.5.md) | current | |
 | [Tuning](tuning.md) | history | [regressions](regressions.md) |
 
 ## What did earlier code measure?

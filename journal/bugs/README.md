@@ -50,6 +50,7 @@ These are the open and partly fixed bugs, worst first.
 | After a refounding or a lost disk, a producer [marks blocks that all witnesses have as abandoned](nc1-refounding-abandons-stored-blocks.md). Two refoundings can fill their room, and it then signs nothing. | Delete the marks, as `status` says. |
 | A producer that [restarts before a quorum has answered its word](na1-restart-undoes-a-fresh-word.md) is `outdated` again. | Give the word again. |
 | [`status` can stay degraded](nc4-status-stays-degraded.md) at a sound node, which holds a recipe up. | Read its reason. |
+| In [a few simulated histories](fresh-wide-histories-stall.md) of many faults and changes of validators, a node or a handover stalls, or a node is ready without a file that it has lost. | No way out was tried. |
 | A follower that has lost files [can stay unready behind a pin with a short window](follower-stalls-behind-a-short-window.md). | Give pins a window as long as their followers'. |
 | A height that all other nodes have pruned [gets "ask again" until this one prunes it too](b59-ask-again-for-ever.md). | Give all nodes the same `retain_blocks`. |
 | [Two of three witnesses stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md), until the third is back. | Have four witnesses. |
@@ -100,7 +101,7 @@ None of these loses a block.
 | `lean` | [When delays wander](k05-wandering-delays-break-lean.md), slightly [in partial bursts](n06-partial-bursts-break-lean.md) and beside BBR, sometimes [among a majority of slow relays](n04-slow-relays-make-others-late.md), [when blocks are rare](n10-rare-blocks-break-lean.md), and [in a few untraced settings](b100-other-breaches-of-lean.md). |
 | `stable` | [Overloaded lines](p09-overloaded-lines-carry-too-little.md) may carry under half of what they could if the loss comes in bursts. [A slow node](n01-slow-node-delivers-nothing.md) may use under 80 % of its line. |
 | `polite` | [Policers and narrow shared lines](n08-policers-are-flooded.md) drop 15 % or more, [above all under a load with no pauses](n09-random-loss-is-believed-for-ever.md). Set `uplink_mbit` and `downlink_mbit`. Beside BBR a node's own queue drops two thirds. |
-| Others | [Some profiles miss their aims](b115-profiles-miss-their-aims.md). After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. A reload [needs no `--disown` for a block that is still being signed](op5-reload-misses-the-block-being-signed.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
+| Others | A block that its producer cancels in flight [can go on](na4-cancelled-block-goes-on-from-its-producer.md). [Some profiles miss their aims](b115-profiles-miss-their-aims.md). After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. A reload [needs no `--disown` for a block that is still being signed](op5-reload-misses-the-block-being-signed.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
 
 ## Where they were found
 
@@ -109,7 +110,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each. Findings that are one bug share a file.
 
-## Open (46)
+## Open (48)
 
 | Bug | Found by |
 |---|---|
@@ -141,6 +142,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A large block from a far holder takes over 3 s by hash](far-large-block-is-late-by-hash.md) | measuring the fix of [C21](c21-false-offers-hide-a-holder.md) |
 | [On a fast line, a node that is short of CPU gets a block only when the load ends](fast-line-outruns-a-slow-node.md) | `scripts/relays.py`, once it kept ten blocks on their way |
 | [A follower that has lost files stays unready behind a pin with a short window](follower-stalls-behind-a-short-window.md) | fresh seeds of the [wide mixes](../roster-mixes.md#wide-histories) |
+| [Fourteen of 5,000 fresh wide histories stall, or are ready without a file](fresh-wide-histories-stall.md) | the [wide mixes](../roster-mixes.md#wide-histories) on the release's code |
 | [G6. After a handover, an emptied witness with over two thirds never returns](g6-large-witness-never-returns.md) | the outside tester of quorums |
 | [G7. Two of three stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md) | the outside tester of quorums |
 | [An image of a running producer can sign an unconfirmed height again](image-of-a-running-producer-signs-again.md) | the project, in the design of [numbered starts](../numbered-starts.md) |
@@ -153,6 +155,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [N9. A node that is never idle believes in random loss for ever](n09-random-loss-is-believed-for-ever.md) | outside review |
 | [N10. `lean` breaks when blocks are rare](n10-rare-blocks-break-lean.md) | outside review |
 | [NA1. A producer that restarts just after its word is outdated again](na1-restart-undoes-a-fresh-word.md) | a tester of the core |
+| [NA4. A block that its producer cancels in flight can go on at the line's rate](na4-cancelled-block-goes-on-from-its-producer.md) | the audit's `chores`, played by a tester of the core |
 | [NC1, NC2. Blocks that all witnesses have are marked as abandoned](nc1-refounding-abandons-stored-blocks.md) | a tester of the operator's tools |
 | [NC4. `status` stays degraded at a sound node](nc4-status-stays-degraded.md) | testers of the operator's tools and of the witnesses |
 | [ND1. A receipt outlives the disk that gave it, and a height gets two 201s](nd1-receipt-outlives-its-disk.md) | a tester of [KD6](kd6-second-heir-keeps-a-stray.md)'s fix |

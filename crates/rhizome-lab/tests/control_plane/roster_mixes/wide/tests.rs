@@ -44,6 +44,22 @@ fn a_follower_that_has_lost_files_behind_a_short_window_gets_ready() {
     assert!(!findings.breaches.contains_key(&Breach::Stall), "found Stall");
 }
 
+/// Open: see `journal/bugs/fresh-wide-histories-stall.md`.
+#[test]
+#[should_panic = "found Stall"]
+fn a_refounding_amid_judges_and_failing_disks_ends() {
+    let findings = play([Plot::wide(203_277)].into_iter(), None);
+    assert!(!findings.breaches.contains_key(&Breach::Stall), "found Stall");
+}
+
+/// Open: see `journal/bugs/fresh-wide-histories-stall.md`.
+#[test]
+#[should_panic = "found ReadyWithoutFile"]
+fn a_node_that_restarts_without_its_files_is_not_ready_before_it_has_them() {
+    let findings = play([Plot::wide(200_168)].into_iter(), None);
+    assert!(!findings.breaches.contains_key(&Breach::ReadyWithoutFile), "found ReadyWithoutFile");
+}
+
 /// Plays histories that suit a breach until one has it. A history changes with the node's timing, so no seed is relied on.
 fn assert_never(breach: Breach, kind: Kind, troubles: &[Trouble]) {
     let plot = |seed| Plot { seed, kind, troubles: Some(troubles.iter().copied().collect()) };
