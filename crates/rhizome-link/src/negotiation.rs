@@ -25,7 +25,7 @@ pub struct Protocol {
 
 impl Offer {
     /// What this release speaks.
-    pub const CURRENT: Offer = Offer { oldest: 13, newest: 13, features: 0 };
+    pub const CURRENT: Offer = Offer { oldest: 14, newest: 14, features: 0 };
 
     pub(crate) const LEN: usize = 6;
 

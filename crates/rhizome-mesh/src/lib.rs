@@ -71,6 +71,7 @@ pub use rhizome_multicast::event::{
 pub use rhizome_multicast::evidence::{Equivocation, EvidenceError};
 pub use rhizome_multicast::job::{Done, Job, Unsigned, Work};
 pub use rhizome_multicast::messages::votes;
+pub use rhizome_multicast::preview::Preview;
 pub use rhizome_multicast::report::{
     Counters, EpochStatus, NotReady, PeerStatus, PublishError, Status,
 };

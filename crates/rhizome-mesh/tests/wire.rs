@@ -301,7 +301,7 @@ fn frames_change_only_with_the_version() {
     let frames: Vec<u8> =
         vectors().into_iter().chain(epoch_vectors()).flat_map(|(_, bytes)| bytes).collect();
     let hash = blake3::hash(&frames).to_hex();
-    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (13, "68548cd5a962baa8"));
+    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (14, "68548cd5a962baa8"));
 }
 
 #[test]

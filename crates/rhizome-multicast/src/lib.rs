@@ -16,7 +16,7 @@
 use rhizome_congestion as congestion;
 pub use rhizome_congestion::slot;
 pub use rhizome_neighbours::trees;
-pub use rhizome_neighbours::{config, neighbourhood, neighbours, score, time};
+pub use rhizome_neighbours::{config, neighbourhood, neighbours, preview, score, time};
 
 // Plain data.
 pub mod backend;

@@ -10,6 +10,8 @@ use rhizome_overlay::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::preview::Preview;
+
 /// A node is ready once it has this many of the newest blocks.
 pub const READY_WINDOW: usize = 64;
 /// The places that only blocks above the position may take.
@@ -104,6 +106,8 @@ pub struct Tuning {
     pub parity_share: Option<f32>,
     /// Whether the producer makes up for stripes that fail with more parity in the others.
     pub on_demand_parity: bool,
+    /// Changes of behaviour that are not yet the default.
+    pub preview: Preview,
 }
 
 impl Default for Tuning {
@@ -118,6 +122,7 @@ impl Default for Tuning {
             verify_batch: 20,
             parity_share: None,
             on_demand_parity: true,
+            preview: Preview::default(),
         }
     }
 }

@@ -18,6 +18,7 @@ pub mod fixtures;
 mod ledger;
 pub mod neighbourhood;
 pub mod neighbours;
+pub mod preview;
 pub mod score;
 mod socket_lag;
 pub mod status;

@@ -40,7 +40,15 @@ enum Command {
 /// A command that ran and has a verdict returns its own exit code. Whatever stops it from running,
 /// such as bad input, exits with 2, as a bad flag does.
 fn main() -> ExitCode {
-    let outcome = match Command::parse() {
+    run(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {}", output::printable(&format!("{error:#}")));
+        ExitCode::from(2)
+    })
+}
+
+fn run(command: Command) -> anyhow::Result<ExitCode> {
+    rhizome_mesh::Preview::from_environment()?;
+    match command {
         Command::Keygen(args) => commands::keygen::run(args),
         Command::Init(args) => commands::init::run(args),
         Command::Roster(args) => commands::roster::run(args),
@@ -58,9 +66,5 @@ fn main() -> ExitCode {
         #[cfg(feature = "lab")]
         Command::Lab(command) => commands::lab::run(*command),
         Command::Completions(args) => commands::completions::run(args),
-    };
-    outcome.unwrap_or_else(|error| {
-        eprintln!("error: {}", output::printable(&format!("{error:#}")));
-        ExitCode::from(2)
-    })
+    }
 }

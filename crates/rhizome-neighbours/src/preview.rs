@@ -1,0 +1,92 @@
+//! Changes of behaviour that are built and measured, and are not yet the default.
+//!
+//! Any such change reshuffles the seeds of the fault tests, so the switches go on together, and are then deleted.
+
+use std::sync::LazyLock;
+
+use serde::{Deserialize, Serialize};
+
+/// The switches. Nodes that differ in them work together.
+///
+/// `RHIZOME_PREVIEW` turns them on for a whole process, be it a node, a devnet, a simulation or a test. It takes
+/// their names with commas between, or `all`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Preview {
+    /// A producer codes its blocks in the newest format.
+    pub format: bool,
+
+    /// A node requests less that it will not need.
+    pub thrift: bool,
+
+    /// An idle node sends on one beat.
+    pub quiet: bool,
+
+    /// Old blocks get only the slack that live ones leave.
+    pub slack: bool,
+}
+
+impl Preview {
+    const VARIABLE: &str = "RHIZOME_PREVIEW";
+
+    /// Every switch off.
+    pub const NONE: Preview = Preview::every(false);
+    /// Every switch on.
+    pub const ALL: Preview = Preview::every(true);
+
+    const fn every(on: bool) -> Preview {
+        Preview { format: on, thrift: on, quiet: on, slack: on }
+    }
+
+    /// The switches that the environment names.
+    pub fn from_environment() -> Result<Preview, UnknownSwitch> {
+        std::env::var(Self::VARIABLE).unwrap_or_default().parse()
+    }
+}
+
+/// `RHIZOME_PREVIEW` has a word that is no switch.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{} has `{}`, and takes format, thrift, quiet, slack or all", Preview::VARIABLE, .0)]
+pub struct UnknownSwitch(String);
+
+impl std::str::FromStr for Preview {
+    type Err = UnknownSwitch;
+
+    fn from_str(names: &str) -> Result<Preview, UnknownSwitch> {
+        let mut preview = Preview::NONE;
+        for name in names.split(',').map(str::trim).filter(|name| !name.is_empty()) {
+            match name {
+                "all" => preview = Preview::ALL,
+                "format" => preview.format = true,
+                "thrift" => preview.thrift = true,
+                "quiet" => preview.quiet = true,
+                "slack" => preview.slack = true,
+                _ => return Err(UnknownSwitch(name.to_owned())),
+            }
+        }
+        Ok(preview)
+    }
+}
+
+impl Default for Preview {
+    /// What the environment names. The command refuses to start if that is malformed.
+    fn default() -> Preview {
+        static NAMED: LazyLock<Preview> =
+            LazyLock::new(|| Preview::from_environment().unwrap_or(Preview::NONE));
+        *NAMED
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_turn_their_switches_on_and_a_misspelt_one_is_refused() {
+        assert_eq!("".parse(), Ok(Preview::NONE));
+        assert_eq!("all".parse(), Ok(Preview::ALL));
+        let two = Preview { format: true, slack: true, ..Preview::NONE };
+        assert_eq!("format, slack".parse(), Ok(two));
+        assert_eq!("quite".parse::<Preview>(), Err(UnknownSwitch("quite".into())));
+    }
+}
