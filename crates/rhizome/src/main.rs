@@ -48,6 +48,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     rhizome_mesh::Preview::from_environment()?;
+    rhizome_mesh::KernelCeiling::from_environment()?;
     match command {
         Command::Keygen(args) => commands::keygen::run(args),
         Command::Init(args) => commands::init::run(args),

@@ -84,6 +84,15 @@ fn nodes_behind_lossy_links_recover_from_every_fault_and_the_records_say_so_agai
     assert_eq!(report(rhizome().arg("check").arg(dir.path().join("out"))), live);
 }
 
+#[test]
+fn a_devnets_nodes_use_the_kernel_that_its_environment_names() {
+    let (dir, mut command) = devnet("nodes = 4\nwarmup_s = 5\nblocks = 1\nblock_sizes = [300000]");
+    let live = report(command.args(["--out", "out"]).env("RHIZOME_KERNEL", "portable"));
+    assert_eq!(live["promises"]["right-bytes"], "held", "{live:#}");
+    let log = fs::read_to_string(dir.path().join("out/logs/node-3.log")).unwrap();
+    assert!(log.contains("kernel=\"portable\""), "{log}");
+}
+
 /// The recorder gives the word to any producer that asks for it, so only the log tells.
 #[test]
 fn a_producer_needs_the_word_only_after_it_has_lost_its_disk() {

@@ -13,6 +13,7 @@ macro_rules! unroll {
 
 #[cfg(target_arch = "x86_64")]
 mod avx2;
+mod ceiling;
 #[cfg_attr(not(target_arch = "x86_64"), path = "no_curve.rs")]
 pub(crate) mod curve;
 #[cfg(target_arch = "x86_64")]
@@ -33,6 +34,7 @@ mod words;
 use std::cell::Cell;
 use std::ops::Range;
 
+pub use ceiling::{KernelCeiling, UnknownKernel};
 use limbs::LINES;
 pub(crate) use limbs::{Factors, Limbs, Lines, MAX_WEIGHT_BITS, Vector, Weights};
 pub(crate) use portable::inner_product;
@@ -41,7 +43,7 @@ pub(crate) use rows::store_source;
 pub(crate) use weighted::weighted_sum;
 
 thread_local! {
-    static CURRENT: Cell<Kernel> = Cell::new(Kernel::available().last().unwrap_or(Kernel::PORTABLE));
+    static CURRENT: Cell<Kernel> = Cell::new(KernelCeiling::current().best());
 }
 
 /// Asks for memory that is about to be read. A relay sleeps between a piece's arrival and each use
@@ -68,7 +70,7 @@ fn align_stack() {
 
 /// An instruction set for the field arithmetic that this processor is known to have.
 ///
-/// The fastest is used without asking. All give the same results, bit for bit. The vector kernels
+/// The fastest that [`KernelCeiling`] allows is used. All give the same results, bit for bit. The vector kernels
 /// also have curve arithmetic for the check. The portable one leaves that to dalek, which makes its own choice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Kernel(Instructions);

@@ -232,7 +232,8 @@ impl Drop for Process {
 }
 
 fn is_setting(variable: &OsString) -> bool {
-    variable.to_str().is_some_and(|name| name.starts_with("RHIZOME_") && name != "RHIZOME_LOG")
+    const INHERITED: [&str; 3] = ["RHIZOME_LOG", "RHIZOME_KERNEL", "RHIZOME_PREVIEW"];
+    variable.to_str().is_some_and(|name| name.starts_with("RHIZOME_") && !INHERITED.contains(&name))
 }
 
 pub(super) fn read_usage(pid: u32) -> Option<Usage> {

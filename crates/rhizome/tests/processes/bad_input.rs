@@ -57,6 +57,7 @@ fn a_node_with_bad_files_does_not_start_and_says_why() {
     );
     assert_refused(node.command().args(["--api", "0.0.0.0:0"]), "`api_token_file` is needed");
     assert_refused(node.command().args(["--listen", "192.0.2.1:7400"]), "cannot listen on UDP");
+    assert_refused(node.command().env("RHIZOME_KERNEL", "sse"), "takes portable, avx2 or ifma");
 }
 
 #[test]
