@@ -69,6 +69,29 @@ pub(crate) fn vartime_invert(element: &Element) -> Scalar {
     Scalar::from_bytes_mod_order(inverse.unwrap_or(U256::ZERO).to_le_bytes().into())
 }
 
+/// The inverse of an integer `d` other than zero, within ±2^62. It is `(1 + t ℓ) / d`, for the `t`
+/// that makes that whole, and finding `t` takes only numbers as small as `d`.
+pub(crate) fn invert_integer(value: i64) -> Scalar {
+    let divisor = u128::from(value.unsigned_abs());
+    let rest = ORDER.iter().rev().fold(0, |rest, &word| (rest << 64 | u128::from(word)) % divisor);
+    // Euclid's algorithm keeps each remainder equal to its factor times ℓ, modulo `d`.
+    let (mut remainders, mut factors) = ([rest as i64, value.abs()], [1, 0]);
+    while remainders[1] != 0 {
+        let quotient = remainders[0] / remainders[1];
+        let next = |[before, last]: [i64; 2]| [last, before - quotient * last];
+        (remainders, factors) = (next(remainders), next(factors));
+    }
+    let (times, mut words, mut carry) = ((-factors[0]).rem_euclid(value.abs()) as u64, ORDER, 1);
+    for word in &mut words {
+        (*word, carry) = word.carrying_mul(times, carry);
+    }
+    for word in words.iter_mut().rev() {
+        let part = u128::from(carry) << 64 | u128::from(*word);
+        (*word, carry) = ((part / divisor) as u64, (part % divisor) as u64);
+    }
+    to_scalar(&if value < 0 { negate(&words) } else { words })
+}
+
 #[inline]
 pub(crate) fn is_canonical(words: &Element) -> bool {
     words[3] < ORDER[3] || words.iter().rev().lt(ORDER.iter().rev())

@@ -78,7 +78,7 @@ mod verify;
 pub use coefficients::Coefficients;
 pub use combination::Combination;
 pub use commit::{Commitments, Generators, POINT_BYTES, Trapdoor};
-pub use decode::decode;
+pub use decode::{decode, sparse_rows};
 pub use error::{DecodeError, GeometryError, ParityError, ParseError};
 pub use field::ELEMENT_BYTES;
 pub use geometry::{GENERATION_PIECES, Geometry, MAX_BLOCK_LEN, MAX_PARITY, MAX_WIDTH};

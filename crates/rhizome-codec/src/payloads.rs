@@ -5,9 +5,9 @@
 
 use std::cell::RefCell;
 
-use crate::Combination;
 use crate::kernel::Lines;
 use crate::packing::{Tail, carry, payload_len};
+use crate::{Combination, GENERATION_PIECES};
 
 /// So many pieces of a run are made together. Their sums and one strip of rows fit the nearest cache.
 const AT_ONCE: usize = 24;
@@ -17,10 +17,11 @@ thread_local! {
     static ROWS: RefCell<Lines> = RefCell::default();
 }
 
-/// Writes each combination of the rows that `load` fills in to its place among the `payloads`.
+/// Writes each combination of the rows to its place among the `payloads`. `load` must fill the
+/// lines that have a bit in the mask that it is given.
 pub(crate) fn write(
     width: usize,
-    load: impl FnOnce(&mut Lines),
+    load: impl FnOnce(&mut Lines, u32),
     combinations: &[Combination],
     payloads: &mut [&mut [u8]],
 ) {
@@ -32,7 +33,7 @@ pub(crate) fn write(
     assert!(combinations.iter().all(Combination::is_small), "a multiplier is from -4 to 4");
     ROWS.with_borrow_mut(|rows| {
         rows.extend_to(width);
-        load(rows);
+        load(rows, rows_taken(combinations));
         let mut tails = [Tail::default(); AT_ONCE];
         for (some, payloads) in combinations.chunks(AT_ONCE).zip(payloads.chunks_mut(AT_ONCE)) {
             rows.write_combinations(some, width, payloads, &mut tails);
@@ -41,4 +42,13 @@ pub(crate) fn write(
             }
         }
     });
+}
+
+/// A bit for each row that takes part in any of the combinations.
+fn rows_taken(combinations: &[Combination]) -> u32 {
+    let mut any = [0; GENERATION_PIECES];
+    for combination in combinations {
+        any.iter_mut().zip(combination.multipliers).for_each(|(any, by)| *any |= by);
+    }
+    any.iter().rev().fold(0, |mask, &by| mask << 1 | u32::from(by != 0))
 }

@@ -2,8 +2,8 @@
 
 use rand::Rng;
 
-use crate::kernel::{Lines, prefetch};
-use crate::{Coefficients, Combination, GENERATION_PIECES, Piece, VerifiedPiece, payloads};
+use crate::kernel::{Lines, bits, prefetch};
+use crate::{Coefficients, Combination, Piece, VerifiedPiece, payloads};
 
 /// The verified pieces that a node holds of one generation.
 ///
@@ -75,15 +75,17 @@ impl Recoder {
     /// Unless there is a place of a payload's length for each combination.
     pub fn write_payloads(&self, combinations: &[Combination], payloads: &mut [&mut [u8]]) {
         let Some((_, width)) = self.rows.first().map(VerifiedPiece::shape) else { return };
-        let load = |lines: &mut Lines| load_rows(lines, &self.rows);
+        let load = |lines: &mut Lines, wanted| load_rows(lines, &self.rows, wanted);
         payloads::write(width, load, combinations, payloads);
     }
 }
 
-/// Fills a line from each of the first 32 rows.
-pub(crate) fn load_rows(lines: &mut Lines, rows: &[VerifiedPiece]) {
-    for (line, row) in rows.iter().take(GENERATION_PIECES).enumerate() {
-        prefetch(rows.get(line + 2).map_or(&[], VerifiedPiece::payload));
-        lines.load(line, row.payload());
+/// Fills a line from each row that has a bit in `wanted`.
+fn load_rows(lines: &mut Lines, rows: &[VerifiedPiece], wanted: u32) {
+    let payload = |line: usize| rows.get(line).map_or(&[][..], VerifiedPiece::payload);
+    let mut ahead = bits(wanted).skip(2);
+    for line in bits(wanted) {
+        prefetch(ahead.next().map_or(&[], payload));
+        lines.load(line, payload(line));
     }
 }

@@ -33,7 +33,7 @@ impl Source {
     /// A fresh random combination.
     pub fn recode(&self, rng: &mut (impl Rng + ?Sized)) -> Piece {
         let combination = Combination::of_source(self.pieces(), rng);
-        let load = |lines: &mut Lines| {
+        let load = |lines: &mut Lines, _| {
             self.rows().enumerate().for_each(|(line, row)| lines.load(line, row))
         };
         let write = |out: &mut [u8]| payloads::write(self.width, load, &[combination], &mut [out]);
@@ -54,7 +54,7 @@ impl Source {
         payloads: &mut [&mut [u8]],
     ) {
         assert_fits(bytes, pieces, width);
-        let load = |lines: &mut Lines| lines.load_source(bytes, pieces, width);
+        let load = |lines: &mut Lines, wanted| lines.load_source(bytes, wanted, width);
         payloads::write(width, load, combinations, payloads);
     }
 

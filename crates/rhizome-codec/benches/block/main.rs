@@ -4,6 +4,7 @@
 //! of several runs, taken in turns so that a busy spell on the machine hits all contenders alike.
 
 mod baseline;
+mod mesh;
 mod parity;
 mod recoding;
 mod relay;
@@ -83,12 +84,13 @@ fn main() -> Outcome {
 
     // `cargo bench -- relay` runs one part; cargo itself passes `--bench`.
     let wanted: Vec<_> = std::env::args().skip(1).filter(|arg| !arg.starts_with('-')).collect();
-    let parts: [(&str, Part); 6] = [
+    let parts: [(&str, Part); 7] = [
         ("relay", relay_against_rlnc),
         ("sizes", other_sizes),
         ("commit", commit_against_multiscalar),
         ("recoding", recoding::report),
         ("parity", parity::report),
+        ("mesh", mesh::report),
         ("units", units::report),
     ];
     for (name, part) in parts {

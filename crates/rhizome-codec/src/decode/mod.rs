@@ -1,22 +1,26 @@
 //! Solving `A X = Y` for the source pieces `X`.
 //!
-//! `A` holds small integers, and a product with one of those costs a fifth of one between field
-//! elements. So [`exchange`] inverts as much of `A` as it can in exact integers, which is nearly
-//! all of it unless the rows have been recoded many times over. [`eliminate`] solves in the field for
-//! the few unknowns that are left, and the rest follow from them.
+//! `A` holds small integers, and three methods share the work, the cheapest first. [`peel`] finds the
+//! pieces that follow from others by additions alone, which is most of them if the rows are sparse.
+//! In the system that remains, a product with an integer costs a fifth of one between field elements.
+//! So [`exchange`] inverts as much of that system as it can in exact integers, which is nearly all
+//! of it unless the rows have been recoded many times over. [`eliminate`] solves in the field for the
+//! few unknowns that are left, and the rest follow from them.
 
 mod eliminate;
 mod exchange;
+mod peel;
 
 use std::cell::RefCell;
 
 use self::eliminate::Elimination;
 use self::exchange::Tableau;
+use self::peel::Peeling;
+pub use self::peel::sparse_rows;
 use crate::field;
 use crate::geometry::piece_capacity;
-use crate::kernel::{Limbs, Lines, Vector, Weights, store_source};
-use crate::recode::load_rows;
-use crate::{DecodeError, GENERATION_PIECES, Kernel, VerifiedPiece};
+use crate::kernel::{LANES, Limbs, Lines, Vector, Weights, prefetch, store_source};
+use crate::{Coefficients, DecodeError, GENERATION_PIECES, Kernel, VerifiedPiece};
 
 thread_local! {
     /// Kept between decodes: freed, it can go back to the system and must be faulted in again. It
@@ -27,6 +31,13 @@ thread_local! {
 #[derive(Default)]
 struct Scratch {
     known: Lines,
+    /// One strip of each source piece.
+    pieces: Box<[Vector; GENERATION_PIECES]>,
+    core: CoreScratch,
+}
+
+#[derive(Default)]
+struct CoreScratch {
     solved: Lines,
     triangles: [Lines; 2],
 }
@@ -46,17 +57,16 @@ pub fn decode(rows: &[VerifiedPiece], byte_len: usize) -> Result<Vec<u8>, Decode
     }
     let capacity = piece_capacity(width);
     let (mut bytes, mut is_canonical) = (vec![0; pieces * capacity], true);
-    let pack = |strip, numbers: &[usize], vectors: &[Vector]| {
-        is_canonical &=
-            store_source(numbers.iter().copied().zip(vectors), strip, width, &mut bytes);
+    let pack = |strip, vectors: &[Vector]| {
+        is_canonical &= store_source(vectors, strip, width, &mut bytes);
     };
     SCRATCH.with_borrow_mut(|scratch| {
         solve(rows, width, scratch, pack).ok_or_else(|| {
             // Exchanges take rows out of order, so only a fresh start tells which are the later ones.
             let matrix = rows.iter().map(|row| row.coefficients().as_array().map(i64::from));
             let matrix: Vec<_> = matrix.collect();
-            let elimination =
-                Elimination::new(&matrix, &mut scratch.solved, 0, &mut scratch.triangles);
+            let CoreScratch { solved, triangles } = &mut scratch.core;
+            let elimination = Elimination::new(&matrix, solved, 0, triangles);
             DecodeError::Singular { redundant: elimination.err().unwrap_or_default() }
         })
     })?;
@@ -66,21 +76,60 @@ pub fn decode(rows: &[VerifiedPiece], byte_len: usize) -> Result<Vec<u8>, Decode
     Ok(bytes)
 }
 
-/// Shows `take` a strip's number, the numbers of some source pieces, and that strip of each. Nothing
-/// if the rows are dependent.
+/// Shows `take` each strip's number, and that strip of the source pieces. Nothing if the rows are
+/// dependent.
 fn solve(
     rows: &[VerifiedPiece],
     width: usize,
-    scratch: &mut Scratch,
-    mut take: impl FnMut(usize, &[usize], &[Vector]),
+    Scratch { known, pieces, core }: &mut Scratch,
+    mut take: impl FnMut(usize, &[Vector]),
+) -> Option<()> {
+    let coefficients = Vec::from_iter(rows.iter().map(VerifiedPiece::coefficients));
+    let peeling = Peeling::new(&coefficients);
+    let payloads = Vec::from_iter(peeling.lines().map(|row| rows[row].payload()));
+    known.extend_to(width);
+    for (line, payload) in payloads.iter().enumerate() {
+        prefetch(payloads.get(line + 2).copied().unwrap_or_default());
+        known.load(line, payload);
+    }
+
+    let (roots, lanes) = (&peeling.roots, |strip| width - strip * LANES);
+    if roots.len() < rows.len() {
+        let sums = peeling.core_sums();
+        for strip in 0..width.div_ceil(LANES) {
+            let lines = known.strip_mut(strip);
+            sums.run(lines, pieces, lanes(strip));
+            lines.iter_mut().zip(roots).for_each(|(line, &root)| *line = pieces[root]);
+        }
+    }
+    let sums = peeling.piece_sums();
+    solve_core(&peeling.core(), known, width, core, |strip, lines, solved| {
+        for &(unknowns, vectors) in solved {
+            for (&unknown, vector) in unknowns.iter().zip(vectors) {
+                pieces[roots[unknown]] = *vector;
+            }
+        }
+        sums.run(lines, pieces, lanes(strip));
+        take(strip, &pieces[..rows.len()]);
+    })
+}
+
+/// The numbers of some unknowns, and one strip of each.
+type Solved<'a> = (&'a [usize], &'a [Vector]);
+
+/// Solves the `rows`, whose payloads are the first lines of `known`, and spoils those lines. Shows
+/// `take` each strip's number, that strip of `known`, and that of all the unknowns. Nothing if the
+/// rows are dependent.
+fn solve_core(
+    rows: &[Coefficients],
+    known: &mut Lines,
+    width: usize,
+    CoreScratch { solved, triangles }: &mut CoreScratch,
+    mut take: impl FnMut(usize, &[Vector; GENERATION_PIECES], &[Solved<'_>]),
 ) -> Option<()> {
     let (kernel, pieces) = (Kernel::current(), rows.len());
-    let Scratch { known, solved, triangles } = scratch;
-    known.extend_to(width);
     solved.extend_to(width);
-    load_rows(known, rows);
-
-    let tableau = Tableau::new(rows.iter().map(VerifiedPiece::coefficients));
+    let tableau = Tableau::new(rows.iter());
     let (open_rows, open_columns) = (tableau.open_rows(), tableau.open_columns());
     // Which of the known lines holds what each column of the tableau multiplies.
     let mut lines = [0; GENERATION_PIECES];
@@ -106,12 +155,15 @@ fn solve(
     let matrix: Vec<_> = open_rows.iter().map(left_side).collect();
     let elimination = Elimination::new(&matrix, solved, width, triangles).ok()?;
 
-    // One inversion serves both.
-    let denominator = field::to_scalar(&field::from_integer(tableau.denominator()));
-    let product = elimination.product();
-    let inverse = field::vartime_invert(&field::from_scalar(&(product * denominator)));
-
-    let unknowns = elimination.solve(inverse * denominator);
+    let (unknowns, over_denominator) = if open_rows.is_empty() {
+        (Vec::new(), field::invert_integer(tableau.denominator()))
+    } else {
+        // One inversion serves both.
+        let denominator = field::to_scalar(&field::from_integer(tableau.denominator()));
+        let product = elimination.product();
+        let inverse = field::vartime_invert(&field::from_scalar(&(product * denominator)));
+        (elimination.solve(inverse * denominator), inverse * product)
+    };
     let unknowns: Vec<_> = unknowns.into_iter().map(|unknown| open_columns[unknown]).collect();
     for (line, (&column, &row)) in unknowns.iter().zip(&open_rows).enumerate() {
         known.copy_line(row, solved, line);
@@ -127,11 +179,10 @@ fn solve(
     };
     let weights: Vec<_> = tableau.pivots().iter().map(|pivot| weights_of(pivot.row)).collect();
     let r = Limbs::ONE.to_scalar();
-    let scale = Limbs::from_scalar(&(inverse * product * r * r));
+    let scale = Limbs::from_scalar(&(over_denominator * r * r));
     let exchanged: Vec<_> = tableau.pivots().iter().map(|pivot| pivot.column).collect();
     kernel.transform(scale, &weights, known, pieces, width, &mut |strip, sums| {
-        take(strip, &unknowns, solved.strip(strip));
-        take(strip, &exchanged, sums);
+        take(strip, known.strip(strip), &[(&unknowns, solved.strip(strip)), (&exchanged, sums)]);
     });
     Some(())
 }

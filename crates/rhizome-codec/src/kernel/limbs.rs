@@ -8,7 +8,7 @@ use crate::field::{self, Element};
 pub(super) const LINES: usize = crate::GENERATION_PIECES;
 
 /// Numbers in a [`Vector`].
-pub(super) const LANES: usize = 8;
+pub(crate) const LANES: usize = 8;
 
 pub(super) const LIMB_BITS: u32 = 52;
 pub(super) const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
@@ -151,8 +151,12 @@ impl Lines {
         self.0[strip][..vectors.len()].copy_from_slice(vectors);
     }
 
-    pub(crate) fn strip(&self, strip: usize) -> &[Vector] {
+    pub(crate) fn strip(&self, strip: usize) -> &[Vector; LINES] {
         &self.0[strip]
+    }
+
+    pub(crate) fn strip_mut(&mut self, strip: usize) -> &mut [Vector; LINES] {
+        &mut self.0[strip]
     }
 
     pub(crate) fn copy_line(&mut self, line: usize, from: &Self, from_line: usize) {

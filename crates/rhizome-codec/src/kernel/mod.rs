@@ -24,6 +24,7 @@ mod limbs;
 mod portable;
 pub(crate) mod residues;
 mod rows;
+mod sums;
 #[cfg(test)]
 mod tests;
 mod weighted;
@@ -36,10 +37,11 @@ use std::ops::Range;
 
 pub use ceiling::{KernelCeiling, UnknownKernel};
 use limbs::LINES;
-pub(crate) use limbs::{Factors, Limbs, Lines, MAX_WEIGHT_BITS, Vector, Weights};
+pub(crate) use limbs::{Factors, LANES, Limbs, Lines, MAX_WEIGHT_BITS, Vector, Weights};
 pub(crate) use portable::inner_product;
 use residues::Residues;
 pub(crate) use rows::store_source;
+pub(crate) use sums::{MAX_SUM_TERMS, Sums};
 pub(crate) use weighted::weighted_sum;
 
 thread_local! {
@@ -58,6 +60,16 @@ pub(crate) fn prefetch<T>(values: &[T]) {
         unsafe { _mm_prefetch::<_MM_HINT_T0>(values.as_ptr().wrapping_byte_add(offset).cast()) }
     }
     _ = values;
+}
+
+/// The places of the ones, lowest first.
+#[inline(always)]
+pub(crate) fn bits(mut mask: u32) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let place = (mask != 0).then(|| mask.trailing_zeros() as usize);
+        mask &= mask.wrapping_sub(1);
+        place
+    })
 }
 
 /// Aligns the caller's stack frame to a cache line. The compiler does not do that just for the vectors

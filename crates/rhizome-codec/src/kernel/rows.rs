@@ -1,8 +1,8 @@
 //! Moving rows into [`Lines`] and out again, and their sums and negations, a vector at a time.
 
 use super::limbs::{LANES, LIMB_BITS, LIMB_MASK, LINES, Lines, ORDER, Vector};
-use super::prefetch;
 use super::words::{Words, with_words};
+use super::{bits, prefetch};
 use crate::Combination;
 use crate::field::{self, ELEMENT_BYTES, Element};
 use crate::geometry::piece_capacity;
@@ -30,13 +30,13 @@ impl Lines {
         });
     }
 
-    /// Fills a line from each source piece in a generation's bytes, which count as padded with zeros.
-    /// Positions past `width` end up with any numbers below 2^252.
-    pub(crate) fn load_source(&mut self, bytes: &[u8], pieces: usize, width: usize) {
+    /// Fills a line from each source piece that has a bit in `wanted`. The generation's bytes count as
+    /// padded with zeros. Positions past `width` end up with any numbers below 2^252.
+    pub(crate) fn load_source(&mut self, bytes: &[u8], wanted: u32, width: usize) {
         let (capacity, strips) = (piece_capacity(width), &mut self.0[..width.div_ceil(LANES)]);
         // A piece's last strip is read whole, and so reaches into the next piece.
         let (reach, mut padded) = (capacity + LANES * ELEMENT_BYTES, Vec::new());
-        with_words!(W => for line in 0..pieces {
+        with_words!(W => for line in bits(wanted) {
             let mut piece = bytes.get(line * capacity..).unwrap_or_default();
             if piece.len() < reach {
                 padded.clear();
@@ -129,10 +129,10 @@ fn terms_of(combination: &Combination) -> Terms {
     terms
 }
 
-/// Writes one strip of source pieces, each of which comes with its number, to their generation's bytes.
+/// Writes one strip of the source pieces to their generation's bytes.
 /// Says whether those had room for all their bits.
-pub(crate) fn store_source<'a>(
-    vectors: impl Iterator<Item = (usize, &'a Vector)>,
+pub(crate) fn store_source(
+    vectors: &[Vector],
     strip: usize,
     width: usize,
     bytes: &mut [u8],
@@ -145,9 +145,9 @@ pub(crate) fn store_source<'a>(
         _ if lane >= count / 2 * 2 => 0,
         _ => 0xf,
     });
-    with_words!(W => for (piece, vector) in vectors {
+    with_words!(W => for (piece, vector) in vectors.iter().enumerate() {
         let mut elements = [[0; 4]; LANES];
-        for lane in (0..LANES).step_by(W::COUNT) {
+        for lane in (0..count).step_by(W::COUNT) {
             Numbers::<W>::load(vector, lane).to_elements(&mut elements[lane..]);
         }
         // Otherwise the compiler picks the bytes out of the vectors one by one.
@@ -174,18 +174,18 @@ pub(crate) fn store_source<'a>(
 
 /// A number in each lane, in limbs that may be signed and too wide until they are carried.
 #[derive(Clone, Copy)]
-struct Numbers<W>([W; 5]);
+pub(super) struct Numbers<W>(pub(super) [W; 5]);
 
 impl<W: Words> Numbers<W> {
     #[inline(always)]
-    fn load(vector: &Vector, lane: usize) -> Self {
+    pub(super) fn load(vector: &Vector, lane: usize) -> Self {
         let mut limbs = [W::splat(0); 5];
         unroll!(i in limbs { limbs[i] = W::load(&vector.0[i][lane..]) });
         Self(limbs)
     }
 
     #[inline(always)]
-    fn store(self, vector: &mut Vector, lane: usize) {
+    pub(super) fn store(self, vector: &mut Vector, lane: usize) {
         unroll!(i in limbs { self.0[i].store(&mut vector.0[i][lane..]) });
     }
 
@@ -254,6 +254,13 @@ impl<W: Words> Numbers<W> {
                 minus &= minus - 1;
             }
         }
+        Self(sum).settle()
+    }
+
+    /// Brings a signed sum of up to 128 numbers below 2ℓ.
+    #[inline(always)]
+    pub(super) fn settle(self) -> Self {
+        let Self(mut sum) = self;
         // The top limb tells how many times ℓ the sum is, to the nearest. One of them is left in.
         let excess = sum[4].sub(W::splat(1 << 43)).signed_right(44);
         unroll!(i in [0, 1, 2] {

@@ -79,6 +79,16 @@ fn constants_are_what_they_say() {
 }
 
 #[test]
+fn inverses_of_integers_match_dalek() {
+    let rng = &mut StdRng::seed_from_u64(10);
+    let random = (0..2000).map(|_| rng.random::<i64>() >> rng.random_range(1..64));
+    for value in random.chain([-1 << 62, -2, -1, 1, 2, 1 << 62]).filter(|&value| value != 0) {
+        let scalar = field::to_scalar(&field::from_integer(value));
+        assert_eq!(field::invert_integer(value) * scalar, Scalar::ONE, "{value}");
+    }
+}
+
+#[test]
 fn products_match_dalek() {
     let (rng, over_r) = (&mut StdRng::seed_from_u64(1), r().invert());
     let (lefts, rights) = (cases(LINES, rng), cases(LINES, rng));
@@ -178,13 +188,13 @@ fn source_pieces_go_back_to_their_bytes_unless_any_element_has_a_bit_too_many() 
         );
         let mut lines = Lines::default();
         lines.extend_to(width);
-        lines.load_source(&bytes, 2, width);
+        lines.load_source(&bytes, 0b11, width);
         // A decode leaves any numbers past the width.
         (width..width.next_multiple_of(8))
             .for_each(|at| lines.set(0, at, unreduced(&-Scalar::ONE)));
         let store = |lines: &Lines| {
             let mut out = vec![0xff; bytes.len()];
-            let fits = |strip| store_source((0..2).zip(lines.strip(strip)), strip, width, &mut out);
+            let fits = |strip| store_source(&lines.strip(strip)[..2], strip, width, &mut out);
             (0..width.div_ceil(8)).all(fits).then_some(out)
         };
         assert_eq!(store(&lines).as_ref(), Some(&bytes), "width {width}, {kernel:?}");

@@ -52,6 +52,7 @@ pub(super) trait Words: Copy {
     fn add(self, other: Self) -> Self;
     fn sub(self, other: Self) -> Self;
     fn and(self, other: Self) -> Self;
+    fn xor(self, other: Self) -> Self;
     fn left(self, bits: u32) -> Self;
     fn right(self, bits: u32) -> Self;
     /// The product of the low halves, read as signed.
@@ -84,6 +85,7 @@ impl Words for u64 {
         add(self, other: Self) -> Self = self.wrapping_add(other);
         sub(self, other: Self) -> Self = self.wrapping_sub(other);
         and(self, other: Self) -> Self = self & other;
+        xor(self, other: Self) -> Self = self ^ other;
         left(self, bits: u32) -> Self = self << bits;
         right(self, bits: u32) -> Self = self >> bits;
         times(self, other: Self) -> Self = (i64::from(self as i32) * i64::from(other as i32)) as u64;
@@ -148,6 +150,7 @@ impl Words for Avx2 {
         add(self, other: Self) -> Self = Self(detected!(_mm256_add_epi64(self.0, other.0)));
         sub(self, other: Self) -> Self = Self(detected!(_mm256_sub_epi64(self.0, other.0)));
         and(self, other: Self) -> Self = Self(detected!(_mm256_and_si256(self.0, other.0)));
+        xor(self, other: Self) -> Self = Self(detected!(_mm256_xor_si256(self.0, other.0)));
         left(self, bits: u32) -> Self = Self(detected!(_mm256_sllv_epi64(self.0, Self::splat(bits.into()).0)));
         right(self, bits: u32) -> Self = Self(detected!(_mm256_srlv_epi64(self.0, Self::splat(bits.into()).0)));
         times(self, other: Self) -> Self = Self(detected!(_mm256_mul_epi32(self.0, other.0)));
@@ -206,6 +209,7 @@ impl Words for Avx512 {
         add(self, other: Self) -> Self = Self(detected!(_mm512_add_epi64(self.0, other.0)));
         sub(self, other: Self) -> Self = Self(detected!(_mm512_sub_epi64(self.0, other.0)));
         and(self, other: Self) -> Self = Self(detected!(_mm512_and_si512(self.0, other.0)));
+        xor(self, other: Self) -> Self = Self(detected!(_mm512_xor_si512(self.0, other.0)));
         left(self, bits: u32) -> Self = Self(detected!(_mm512_sllv_epi64(self.0, Self::splat(bits.into()).0)));
         right(self, bits: u32) -> Self = Self(detected!(_mm512_srlv_epi64(self.0, Self::splat(bits.into()).0)));
         signed_right(self, bits: u32) -> Self = Self(detected!(_mm512_srav_epi64(self.0, Self::splat(bits.into()).0)));
