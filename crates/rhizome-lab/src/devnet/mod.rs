@@ -154,6 +154,11 @@ impl<'a> Devnet<'a> {
             let text = "on one machine nodes get whole cores, so theirs were rounded up".into();
             recorder.note(Fact::Warning { text });
         }
+        if !plan.machines.is_empty() {
+            let text =
+                "only the simulator has the scenario's `machines`, so they were left out".into();
+            recorder.note(Fact::Warning { text });
+        }
         let mut progress = Progress::new(plan, say);
         let mut measuring: Option<(Machine, Vec<Totals>)> = None;
         let mut steps = plan.steps.iter().peekable();

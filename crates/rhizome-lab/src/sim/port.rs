@@ -56,6 +56,10 @@ impl Burst {
         (self.arrives, self.serial)
     }
 
+    pub fn to(&self) -> NodeId {
+        self.to
+    }
+
     /// When the next datagram arrives.
     pub fn arrives(&self) -> Time {
         Time::from_nanos(self.arrives)

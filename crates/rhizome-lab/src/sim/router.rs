@@ -7,16 +7,14 @@ use std::collections::binary_heap::PeekMut;
 use rhizome_link::Time;
 
 use super::engine::{Actor, Post};
-use super::host::Host;
 use super::port::{Buffers, Burst};
-use crate::hostile::LabBackend;
 use crate::network::{IP_OVERHEAD, Network, Queue};
 use crate::plan::{NodeId, Plan};
 use crate::record::Fact;
 
 pub(super) struct Router<'a> {
     network: &'a Network,
-    /// Its place among the actors, after all the nodes.
+    /// Its address for the engine, after all the nodes.
     actor: NodeId,
     queue: Queue,
     inbox: BinaryHeap<Reverse<Burst>>,
@@ -38,6 +36,23 @@ impl<'a> Router<'a> {
         self.queue.facts()
     }
 
+    pub fn address(&self) -> NodeId {
+        self.actor
+    }
+}
+
+impl Actor for Router<'_> {
+    type Message = Burst;
+    type Scratch = Buffers;
+
+    fn accept(&mut self, burst: Burst) {
+        self.inbox.push(Reverse(burst));
+    }
+
+    fn due(&self) -> Time {
+        self.inbox.peek().map_or(Time::MAX, |packet| packet.0.arrives())
+    }
+
     /// Datagrams go on one by one. Gathering them would make the run depend on where the engine
     /// happens to cut time.
     fn run(&mut self, end: Time, buffers: &mut Buffers, post: &mut Post<Burst>) {
@@ -57,57 +72,6 @@ impl<'a> Router<'a> {
 }
 
 /// Anything that datagrams are sent to.
-#[expect(clippy::large_enum_variant, reason = "nearly all stations are hosts")]
-pub(super) enum Station<'a, B: LabBackend> {
-    Host(Host<'a, B>),
-    Router(Router<'a>),
-}
-
-impl<'a, B: LabBackend> Station<'a, B> {
-    pub fn host(&mut self) -> Option<&mut Host<'a, B>> {
-        match self {
-            Self::Host(host) => Some(host),
-            Self::Router(_) => None,
-        }
-    }
-
-    /// Its place among the actors.
-    pub fn index(&self) -> NodeId {
-        match self {
-            Self::Host(host) => host.node(),
-            Self::Router(router) => router.actor,
-        }
-    }
-}
-
-impl<B: LabBackend> Actor for Station<'_, B> {
-    type Message = Burst;
-    type Scratch = Buffers;
-
-    fn accept(&mut self, burst: Burst) {
-        match self {
-            Self::Host(host) => host.accept(burst),
-            Self::Router(router) => router.inbox.push(Reverse(burst)),
-        }
-    }
-
-    fn due(&self) -> Time {
-        match self {
-            Self::Host(host) => host.due(),
-            Self::Router(router) => {
-                router.inbox.peek().map_or(Time::MAX, |packet| packet.0.arrives())
-            }
-        }
-    }
-
-    fn run(&mut self, end: Time, buffers: &mut Buffers, post: &mut Post<Burst>) {
-        match self {
-            Self::Host(host) => host.run(end, buffers, post),
-            Self::Router(router) => router.run(end, buffers, post),
-        }
-    }
-}
-
 /// The least time that a datagram takes between any two places, for the engine. The places are the
 /// map's cities and then the plan's bottlenecks.
 pub(super) fn least_delays(plan: &Plan, network: &Network) -> Vec<Vec<u64>> {

@@ -69,6 +69,11 @@ impl Layout {
         self.seats[actor]
     }
 
+    /// From now on [`seat`](Self::seat) takes a position in this list of actors.
+    pub fn readdress(&mut self, actors: impl Iterator<Item = usize>) {
+        self.seats = actors.map(|actor| self.seats[actor]).collect();
+    }
+
     /// No message between any two actors is faster than this.
     pub fn least_delay(&self) -> Duration {
         self.least_delay

@@ -48,7 +48,7 @@ pub(super) trait Actor: Send {
     fn run(&mut self, end: Time, scratch: &mut Self::Scratch, post: &mut Post<Self::Message>);
 }
 
-/// The messages that an actor sends, each with the index of its receiver.
+/// The messages that an actor sends, each with the address of its receiver.
 pub(super) type Post<M> = Vec<(usize, M)>;
 
 /// Runs actors in virtual time.
@@ -98,6 +98,12 @@ impl<A: Actor> Engine<A> {
             shards: groups.into_iter().map(|actors| Padded(Mutex::new(shard(actors)))).collect(),
             layout,
         }
+    }
+
+    /// Gives each address in turn its actor, so that an actor can have several. Otherwise an actor's index is its address.
+    pub fn with_addresses(mut self, actors: impl Iterator<Item = usize>) -> Self {
+        self.layout.readdress(actors);
+        self
     }
 
     /// Does everything that is due before `end`.
