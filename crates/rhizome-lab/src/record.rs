@@ -169,6 +169,9 @@ pub enum Fact {
     CrossTraffic { queue: QueueId, kind: FlowKind, offered: Offered, for_us: u64 },
     /// Pieces that a node relayed, and how many of them mixed two or more pieces below full rank.
     Relayed { node: NodeId, pieces: u64, mixed_before_decode: u64 },
+    /// Of the generations that nodes `completed` live, those that they `relayed` so that a neighbour completed them too.
+    /// So many could be `followed` back to their producer, over so many `hops` in all.
+    Travelled { completed: u64, relayed: u64, followed: u64, hops: u64 },
     /// A node's CPU time, and the peaks of its memory and disk where they are known.
     Usage { node: NodeId, cpu_ms: f64, rss_mib: Option<f64>, disk_mib: Option<f64> },
 }

@@ -78,6 +78,7 @@ fn nodes_behind_lossy_links_recover_from_every_fault_and_the_records_say_so_agai
     }
     assert!(live["latency_ms"]["max"].is_number(), "{live:#}");
     assert!(live["received_ratio"]["p50"].as_f64() > Some(1.0), "{live:#}");
+    assert!(live["hops"].as_f64() >= Some(1.0) && live["relayed_share"].is_number(), "{live:#}");
     assert!(live["rss_mib"]["max"].as_f64() > Some(1.0), "{live:#}");
     assert_eq!(traces(&dir.path().join("disks")), (0, 0));
 

@@ -59,10 +59,14 @@ pub fn judge(mut records: Vec<Record>) -> Report {
 
     let (mut relayed, mut mixed, mut warnings) = (0, 0, Vec::new());
     let (mut clock_offset_us, mut clock_error_us) = (None, None);
+    let (mut relayed_share, mut mean_hops) = (None, None);
     for record in &records {
         match &record.fact {
             Fact::Relayed { node, pieces, mixed_before_decode } if history.is_honest(*node) => {
                 (relayed, mixed) = (relayed + pieces, mixed + mixed_before_decode);
+            }
+            &Fact::Travelled { completed, relayed, followed, hops } => {
+                (relayed_share, mean_hops) = (ratio(relayed, completed), ratio(hops, followed));
             }
             &Fact::Clock { offset_us, error_us } => {
                 clock_offset_us = clock_offset_us.max(Some(offset_us.unsigned_abs()));
@@ -118,7 +122,9 @@ pub fn judge(mut records: Vec<Record>) -> Report {
         received_ratio: traffic.received.spread(),
         sent_ratio: traffic.sent.spread(),
         datagrams_per_block: datagrams::per_block(&history, &traffic.producers),
-        mixed_before_decode: (relayed > 0).then(|| mixed as f64 / relayed as f64),
+        mixed_before_decode: ratio(mixed, relayed),
+        relayed_share,
+        hops: mean_hops,
         cpu_ms_per_block: usage.cpu_ms_per_block(&history),
         rss_mib: usage.rss_mib(),
         cross_traffic: polite::cross_traffic(&history),
@@ -145,6 +151,10 @@ pub fn judge(mut records: Vec<Record>) -> Report {
         queues,
         warnings,
     }
+}
+
+fn ratio(count: u64, of: u64) -> Option<f64> {
+    (of > 0).then(|| count as f64 / of as f64)
 }
 
 fn spread(values: impl IntoIterator<Item = f64>) -> Option<Spread> {

@@ -2,6 +2,7 @@
 
 pub mod detail;
 mod page;
+pub mod routes;
 mod text;
 
 use std::collections::BTreeMap;
@@ -69,6 +70,10 @@ pub struct Report {
     pub datagrams_per_block: Option<Datagrams>,
     /// The share of relayed pieces that combined two or more pieces and were made below full rank.
     pub mixed_before_decode: Option<f64>,
+    /// The share of its generations that the mean node sends on.
+    pub relayed_share: Option<f64>,
+    /// A generation's mean number of hops from its producer to a node.
+    pub hops: Option<f64>,
     /// A node's CPU time for each block.
     pub cpu_ms_per_block: Option<Spread>,
     /// A node's peak memory.
@@ -360,6 +365,8 @@ impl Report {
                 "received": self.datagrams_per_block.map(|datagrams| datagrams.received),
             },
             "mixed_before_decode": self.mixed_before_decode,
+            "relayed_share": self.relayed_share,
+            "hops": self.hops,
             "cpu_ms_per_block": spread(self.cpu_ms_per_block),
             "rss_mib": spread(self.rss_mib),
             "queues": queues.collect::<Vec<_>>(),
@@ -413,10 +420,12 @@ impl Report {
 
 /// Ends a run as its options ask: keeps the records and traces, judges them and prints the report.
 pub fn conclude(
-    records: Vec<Record>,
+    mut records: Vec<Record>,
     traces: Vec<Trace>,
     options: &Options,
 ) -> io::Result<ExitCode> {
+    let at_us = records.iter().map(|record| record.at_us).max().unwrap_or(0);
+    records.push(Record { at_us, fact: routes::travelled(&traces) });
     if let Some(directory) = &options.out {
         std::fs::create_dir_all(directory)?;
         check::save(&directory.join("records.jsonl"), &records)?;

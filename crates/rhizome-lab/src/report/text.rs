@@ -62,6 +62,7 @@ impl Display for Report {
                 self.mixed_before_decode.map(|share| share * 100.0),
                 "% of relayed pieces",
             ),
+            ("sent on", self.relayed_share.map(|share| share * 100.0), "% of a node's generations"),
             (
                 "datagrams sent",
                 datagrams.map(|all| all.sent as f64),
@@ -75,6 +76,10 @@ impl Display for Report {
         for (name, value, unit) in singles {
             value
                 .map_or(Ok(()), |value| writeln!(f, "{name:<28}{:>9} {unit}", figure(value, 0)))?;
+        }
+
+        if let Some(hops) = self.hops {
+            writeln!(f, "{:<28}{:>9} for the mean generation", "hops", figure(hops, 1))?;
         }
 
         self.write_queues(f)?;
