@@ -153,6 +153,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps getting blocks that its roster does not allow"
 
+      - alert: RhizomeUnknownFormat
+        expr: rate(rhizome_headers_of_unknown_formats_total[2m]) > 0
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps getting blocks of a format that only a later release reads"
+
       - alert: RhizomeRostersDiffer
         expr: count by (network) (count by (network, roster) (rhizome_info)) > 1
         for: 15m

@@ -44,7 +44,12 @@ impl Coefficients {
     /// How many bytes [`write`](Self::write) appends.
     #[inline]
     pub const fn encoded_len(pieces: usize, bits: u8) -> usize {
-        1 + (pieces * bits as usize).div_ceil(8)
+        1 + Self::packed_len(pieces, bits)
+    }
+
+    #[inline]
+    pub(crate) const fn packed_len(pieces: usize, bits: u8) -> usize {
+        (pieces * bits as usize).div_ceil(8)
     }
 
     /// Appends a byte that holds `bits`, then the first `pieces` values at that width, lowest bit
@@ -53,6 +58,12 @@ impl Coefficients {
     /// # Panics
     /// If `bits` is below [`bits`](Self::bits) or above 16, or `pieces` is above 32.
     pub fn write(&self, pieces: usize, bits: u8, out: &mut Vec<u8>) {
+        out.push(bits);
+        self.pack(pieces, bits, out);
+    }
+
+    /// Like [`write`](Self::write), for a reader that knows `bits`.
+    pub(crate) fn pack(&self, pieces: usize, bits: u8, out: &mut Vec<u8>) {
         assert!((self.bits()..=Self::MAX_BITS).contains(&bits), "values must fit their width");
         let mut values = [0; GENERATION_PIECES];
         values[..pieces].copy_from_slice(&self.0[..pieces]);
@@ -67,20 +78,28 @@ impl Coefficients {
             let group = u128::from(low) | u128::from(high) << (4 * bits);
             packed[index * step..][..16].copy_from_slice(&group.to_le_bytes());
         }
-        out.push(bits);
-        out.extend_from_slice(&packed[..Self::encoded_len(pieces, bits) - 1]);
+        out.extend_from_slice(&packed[..Self::packed_len(pieces, bits)]);
     }
 
     /// Reads what [`write`](Self::write) wrote, and returns the bytes that follow it.
     pub fn parse(bytes: &[u8], pieces: usize) -> Result<(Self, &[u8]), ParseError> {
+        let (&bits, bytes) = bytes.split_first().ok_or(ParseError::Length)?;
+        Self::unpack(bytes, pieces, bits)
+    }
+
+    /// Reads what [`pack`](Self::pack) wrote, and returns the bytes that follow it.
+    pub(crate) fn unpack(
+        bytes: &[u8],
+        pieces: usize,
+        bits: u8,
+    ) -> Result<(Self, &[u8]), ParseError> {
         if !(1..=GENERATION_PIECES).contains(&pieces) {
             return Err(ParseError::Shape);
         }
-        let (&bits, bytes) = bytes.split_first().ok_or(ParseError::Length)?;
         if !(1..=Self::MAX_BITS).contains(&bits) {
             return Err(ParseError::CoefficientBits(bits));
         }
-        let len = Self::encoded_len(pieces, bits) - 1;
+        let len = Self::packed_len(pieces, bits);
         let (used, rest) = bytes.split_at_checked(len).ok_or(ParseError::Length)?;
         let last_byte_bits = pieces * usize::from(bits) % 8;
         if last_byte_bits != 0 && used[len - 1] >> last_byte_bits != 0 {

@@ -2,9 +2,8 @@
 
 use std::ops::Range;
 
-use crate::field::ELEMENT_BYTES;
 use crate::parity::RUN_BYTES;
-use crate::{Coefficients, GeometryError};
+use crate::{Format, GeometryError};
 
 /// The most source pieces in a generation.
 pub const GENERATION_PIECES: usize = 32;
@@ -24,21 +23,22 @@ const PARITY_STEP: usize = 8;
 /// A narrower piece may have no room for a generation's commitments and their signature.
 const MIN_PARITY_WIDTH: usize = 35;
 
-/// The cut of one block: a pure function of its length, the piece width and the number of parity
-/// generations.
+/// The cut of one block: a pure function of its length, its format, the piece width and the number of
+/// parity generations.
 ///
 /// The *source* generations hold the block's bytes, and any [parity
 /// generations](crate::make_parity) follow them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Geometry {
     block_len: usize,
+    format: Format,
     width: usize,
     parity: usize,
     is_streamed: bool,
 }
 
 impl Geometry {
-    /// Cuts `block_len` bytes into pieces of `width` elements.
+    /// Cuts `block_len` bytes into pieces of `width` elements, in the first format.
     pub fn new(block_len: usize, width: usize) -> Result<Self, GeometryError> {
         if !(1..=MAX_BLOCK_LEN).contains(&block_len) {
             return Err(GeometryError::BlockLen(block_len));
@@ -46,7 +46,12 @@ impl Geometry {
         if !(1..=MAX_WIDTH).contains(&width) {
             return Err(GeometryError::Width(width));
         }
-        Ok(Self { block_len, width, parity: 0, is_streamed: false })
+        Ok(Self { block_len, format: Format::Dense, width, parity: 0, is_streamed: false })
+    }
+
+    /// The same cut in another format.
+    pub fn in_format(self, format: Format) -> Self {
+        Self { format, ..self }
     }
 
     /// Adds parity generations. Each source generation then gives up one piece, to leave room in
@@ -81,11 +86,14 @@ impl Geometry {
         if self.width >= MIN_PARITY_WIDTH { most - most % parity_step(most) } else { 0 }
     }
 
-    /// The greatest width whose pieces fit in so many bytes, even with the widest coefficients.
-    /// Zero if none does.
-    pub fn width_for(piece_room_bytes: usize) -> usize {
-        let coefficients = Coefficients::encoded_len(GENERATION_PIECES, Coefficients::MAX_BITS);
-        (piece_room_bytes.saturating_sub(coefficients) / ELEMENT_BYTES).min(MAX_WIDTH)
+    /// How the block is coded.
+    pub fn format(&self) -> Format {
+        self.format
+    }
+
+    /// Whether two blocks have the same format and width, so that one could be the other's beginning.
+    pub fn is_coded_like(&self, other: Geometry) -> bool {
+        (self.format, self.width) == (other.format, other.width)
     }
 
     /// The block's length in bytes.

@@ -19,7 +19,7 @@
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {
 //! let rng = &mut rand::rng();
 //! let block = b"any bytes at all ".repeat(1000);
-//! let geometry = Geometry::new(block.len(), Geometry::width_for(1409))?;
+//! let geometry = Geometry::new(block.len(), Format::Dense.width_for(1409))?;
 //! let (pieces, width) = (geometry.pieces(0), geometry.width());
 //!
 //! // The producer's generators are well known, and it signs each generation's commitments.
@@ -62,6 +62,7 @@ mod commit;
 mod decode;
 mod error;
 mod field;
+mod format;
 mod geometry;
 mod kernel;
 mod multiscalar;
@@ -73,6 +74,7 @@ mod rank;
 mod recode;
 mod row;
 mod source;
+mod sparse;
 mod verify;
 
 pub use coefficients::Coefficients;
@@ -81,6 +83,7 @@ pub use commit::{Commitments, Generators, POINT_BYTES, Trapdoor};
 pub use decode::{decode, sparse_rows};
 pub use error::{DecodeError, GeometryError, ParityError, ParseError};
 pub use field::ELEMENT_BYTES;
+pub use format::Format;
 pub use geometry::{GENERATION_PIECES, Geometry, MAX_BLOCK_LEN, MAX_PARITY, MAX_WIDTH};
 pub use kernel::{Kernel, KernelCeiling, UnknownKernel};
 pub use packing::{edit_payload, payload_len};

@@ -3,7 +3,7 @@
 use crate::field;
 use crate::packing::{pack, payload_len, unpack};
 use crate::row::PooledRow;
-use crate::{Coefficients, Combination, MAX_WIDTH, ParseError};
+use crate::{Coefficients, Combination, Format, MAX_WIDTH, ParseError};
 
 /// Coefficients, and a payload that claims to be that combination of a generation's source pieces.
 ///
@@ -12,12 +12,22 @@ use crate::{Coefficients, Combination, MAX_WIDTH, ParseError};
 pub struct Piece(pub(crate) PooledRow);
 
 impl Piece {
-    /// Reads a piece of a generation of that shape. The bytes must hold nothing else.
+    /// Reads what [`write`](Self::write) wrote, which is a piece of the [dense](Format::Dense) format.
     pub fn parse(bytes: &[u8], pieces: usize, width: usize) -> Result<Self, ParseError> {
+        Self::parse_in(Format::Dense, bytes, pieces, width)
+    }
+
+    /// Reads a piece of a generation of that shape. The bytes must hold nothing else.
+    pub fn parse_in(
+        format: Format,
+        bytes: &[u8],
+        pieces: usize,
+        width: usize,
+    ) -> Result<Self, ParseError> {
         if !(1..=MAX_WIDTH).contains(&width) {
             return Err(ParseError::Shape);
         }
-        let (coefficients, rest) = Coefficients::parse(bytes, pieces)?;
+        let (coefficients, rest) = format.parse_coefficients(bytes, pieces)?;
         if rest.len() != payload_len(width) {
             return Err(ParseError::Length);
         }
@@ -45,7 +55,12 @@ impl Piece {
     /// # Panics
     /// If `bits` is below [`Coefficients::bits`] or above 16.
     pub fn write(&self, bits: u8, out: &mut Vec<u8>) {
-        self.0.coefficients.write(self.0.pieces, bits, out);
+        self.write_in(Format::Dense, bits, out);
+    }
+
+    /// Like [`write`](Self::write), in any format that [has room](Format::most_bits) for the coefficients.
+    pub fn write_in(&self, format: Format, bits: u8, out: &mut Vec<u8>) {
+        format.write_coefficients(&self.0.coefficients, self.0.pieces, bits, out);
         let start = out.len();
         out.resize(start + payload_len(self.0.payload.len()), 0);
         let plain: Vec<_> = self.0.payload.iter().map(field::to_bytes).collect();

@@ -13,7 +13,7 @@ use rhizome_multicast::transfers::Transfers;
 use rhizome_multicast::uplink::Uplink;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockHash, Height};
-use rhizome_wire::wire::{Feedback, Frame, Name, Names, NamesRequest, Phase, Post};
+use rhizome_wire::wire::{Feedback, Frame, Name, Names, NamesRequest, Phase, Post, Tag};
 
 use crate::limits::Limits;
 use crate::table::{Entry, Role, Table};
@@ -165,10 +165,20 @@ pub fn cancellation(
     around: &Neighbourhood,
     uplink: &mut Uplink,
 ) {
+    decline(now, slot, (header.height(), header.tag()), around, uplink);
+}
+
+/// Like [`cancellation`], for a header that cannot be read.
+pub fn decline(
+    now: Time,
+    slot: Slot,
+    (height, tag): (Height, Tag),
+    around: &Neighbourhood,
+    uplink: &mut Uplink,
+) {
     if let Some(to) = around.neighbours.get(slot)
         && uplink.allow_reply(now, slot)
     {
-        let (height, tag) = (header.height(), header.tag());
         let feedback = Feedback::cancellation(height, tag, to.accounted_through(now) as u32);
         uplink.queue_control(to.id, &Frame::Feedback(feedback));
     }

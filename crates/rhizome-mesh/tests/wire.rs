@@ -105,8 +105,14 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
     let (header, manifest) = (header(), manifest());
     let (height, tag) = (7, header.tag());
     let binding = manifest.binding(&[5; 32]);
-    let head =
-        PieceHead { height: Height(height), generation: 3, binding, left: 9, last_run: true };
+    let head = PieceHead {
+        height: Height(height),
+        generation: 3,
+        binding,
+        left: 9,
+        last_run: true,
+        is_short: false,
+    };
     let mut reports = vec![RankReport::new(32, true, false); 10];
     reports.extend([RankReport::new(30, true, true), RankReport::default()]);
     let backlog = Duration::from_millis(8);

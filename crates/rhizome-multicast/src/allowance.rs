@@ -115,8 +115,10 @@ mod tests {
     use crate::job::BlockId;
 
     fn brief_job() -> Job<Ristretto> {
-        let (block, shape) =
-            (BlockId { height: Height(1), attempt: 0 }, Shape { pieces: 1, width: 1, bytes: 1 });
+        let (block, shape) = (
+            BlockId { height: Height(1), attempt: 0 },
+            Shape { format: rhizome_codec::Format::Dense, pieces: 1, width: 1, bytes: 1 },
+        );
         Job(Task::Decode { block, generation: 0, shape, rows: Default::default() }, Time::ZERO)
     }
 

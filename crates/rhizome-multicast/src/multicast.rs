@@ -231,7 +231,7 @@ impl<B: Backend> Multicast<B> {
         let fate =
             self.intake.handle_data(now, (from, frame, payload), listing, transfers, around, out);
         if matches!(fate, Fate::Innovative | Fate::Surplus) {
-            let bytes = piece_wire_bytes(self.config.roster.width());
+            let bytes = piece_wire_bytes(self.config.usual_width());
             around.socket.record_piece(without_tick);
             self.tick.record_pieces(now, 1);
             around.congestion.received(now, from.slot, bytes, fate == Fate::Innovative);
@@ -459,7 +459,7 @@ impl<B: Backend> Multicast<B> {
 
     /// How long the uplink needs for what is queued.
     pub fn backlog(&self) -> Duration {
-        self.out.uplink.backlog(self.config.roster.width(), self.around.congestion.uplink_rate())
+        self.out.uplink.backlog(self.config.usual_width(), self.around.congestion.uplink_rate())
     }
 
     // ---- Links and trees ----

@@ -189,6 +189,8 @@ pub struct Counters {
     pub forgeries: u64,
     /// Headers that this node's roster or schedule does not allow.
     pub foreign_headers: u64,
+    /// Headers of a format that this release does not read.
+    pub headers_of_unknown_formats: u64,
     /// Generations and blocks that did not decode to what their producer signed.
     pub producer_faults: u64,
     /// Generations taken from a sender that was late.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use rhizome_codec::Format;
 use rhizome_link::{Offer, PeerId};
 use rhizome_overlay::{
     Identity, MAX_NEIGHBOURS, MemberAddress, NoSchedule, OverlayTuning, Pin, PublicKey, Roster,
@@ -98,6 +99,8 @@ pub struct Tuning {
     pub feedback_ms: f32,
     /// The most unverified pieces of one sender in a batch. It cannot be raised above 20.
     pub verify_batch: usize,
+    /// A subscriber whose subtree has at most so many nodes is sent no piece of the compact format below full rank.
+    pub patient_subtree: u8,
     // More parity buys time under heavy loss: at 1,000 Mbit/s and 30 % loss, a share of 17 % against 8 % cut the p99's
     // excess over the physical limit from 192 to 143 ms, for 1.99 block sizes sent against 1.88 (simulated, 400 nodes).
     // At 300 Mbit/s twice the parity was worth 10 ± 13 ms. It is off because a fixed share also costs those bytes where
@@ -120,6 +123,7 @@ impl Default for Tuning {
             hop_ms: 9.0,
             feedback_ms: 17.0,
             verify_batch: 20,
+            patient_subtree: 1,
             parity_share: None,
             on_demand_parity: true,
             preview: Preview::default(),
@@ -207,6 +211,19 @@ impl Config {
     /// [`publish_copies`](Self::publish_copies), or as many as there can be.
     pub fn copies(&self) -> usize {
         self.publish_copies.min(self.possible_sources())
+    }
+
+    /// The format in which this node codes its own blocks.
+    pub fn format(&self) -> Format {
+        if self.tuning.preview.format { Format::Compact } else { Format::Dense }
+    }
+
+    /// The field elements in a usual piece, for estimates that do not know their block.
+    pub fn usual_width(&self) -> usize {
+        match self.format() {
+            Format::Dense => self.roster.width(),
+            Format::Compact => *self.roster.widths().end(),
+        }
     }
 
     pub fn is_sole_producer(&self) -> bool {

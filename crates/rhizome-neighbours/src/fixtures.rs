@@ -60,7 +60,7 @@ pub fn header(height: u64, len: usize) -> Header {
         previous: Height(height - 1),
         geometry: Geometry::new(len, roster.width()).unwrap(),
         pace: Duration::from_millis(2),
-        generators: Header::name_generators(&roster, &roster.member(PRODUCER).generators),
+        generators: Header::name_generators(roster.width(), &roster.member(PRODUCER).generators),
         hash: [0; 32].into(),
         hub: None,
         stream: None,

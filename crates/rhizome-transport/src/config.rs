@@ -181,7 +181,7 @@ pub fn own_entry<'a>(
     // With the generators of another key, every piece that it sent would fail its check.
     if member.producer
         && !Member::producer(identity, member.address.clone(), roster.mtu())
-            .is_ok_and(|own| own.generators == member.generators)
+            .is_ok_and(|own| own.generators.starts_with(&member.generators))
     {
         return Err(ConfigError::WrongGenerators);
     }

@@ -228,6 +228,7 @@ impl Snapshot {
             malformed_frames: "Frames that did not parse.",
             forgeries: "Headers and manifests with a false signature.",
             foreign_headers: "Headers that this node's roster or schedule does not allow.",
+            headers_of_unknown_formats: "Headers of a format that this release does not read.",
             producer_faults: "Generations and blocks that did not decode to what their producer signed.",
         } except innovative_bytes, surplus_bytes, manifest_bytes, control_bytes);
         Ok(())

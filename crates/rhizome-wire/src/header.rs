@@ -4,7 +4,7 @@ use std::num::NonZeroU16;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use rhizome_codec::Geometry;
+use rhizome_codec::{Format, Geometry, POINT_BYTES};
 use rhizome_link::PeerId;
 use rhizome_overlay::{Identity, PublicKey, Roster, Signatures};
 
@@ -23,6 +23,8 @@ const HAS_SIGNER: u16 = 0x1000;
 const IS_STREAMED: u16 = 0x2000;
 /// The flag of [`Stream::is_open`].
 const IS_OPEN: u16 = 0x4000;
+/// The bits of the same field that hold the format's number, less one.
+const FORMAT: u16 = 0x0e00;
 
 /// A block's header, before signing.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -115,22 +117,22 @@ impl Header {
         producer.is_some_and(|producer| producer.signer_at(self.height.0) == self.signer)
     }
 
-    /// The hash by which a header names a producer's generators.
-    pub fn name_generators(roster: &Roster, generators: &[u8]) -> [u8; 32] {
-        let used = generators.len().min(roster.width() * 32);
-        blake3::hash(&generators[..used]).into()
+    /// The hash by which a header of this `width` names a producer's generators. It takes as many as a piece has elements.
+    pub fn name_generators(width: usize, generators: &[u8]) -> [u8; 32] {
+        blake3::hash(&generators[..generators.len().min(width * POINT_BYTES)]).into()
     }
 
     /// Whether these are the generators that the header names. Verified against any others, an
     /// honest peer's pieces would look forged.
     pub fn names(&self, generators: &[u8]) -> bool {
-        blake3::hash(generators) == self.generators
+        generators.len() == self.geometry.width() * POINT_BYTES
+            && blake3::hash(generators) == self.generators
     }
 
     /// The generators that the header names, if the roster has them, or had them earlier.
     pub fn generators_in<'a>(&self, roster: &'a Roster) -> Option<&'a [u8]> {
-        let generators = &roster.member(roster.id(&self.producer)?).generators;
-        self.names(generators).then_some(generators)
+        let all = &roster.member(roster.id(&self.producer)?).generators;
+        all.get(..self.geometry.width() * POINT_BYTES).filter(|first| self.names(first))
     }
 
     /// The producer whose trees the block borrows, if the roster has it.
@@ -151,7 +153,7 @@ impl Header {
     /// Whether a network with this roster could carry the block, whoever signed it.
     pub fn can_travel(&self, roster: &Roster) -> bool {
         self.network == roster.network_id()
-            && self.geometry.width() == roster.width()
+            && roster.carries(self.geometry)
             && self.geometry.block_len() <= roster.max_block_size()
     }
 
@@ -183,6 +185,7 @@ impl Header {
     /// The header as it is sent, up to its signature.
     pub fn body(&self) -> Vec<u8> {
         let flags = HAS_GROUPS
+            | u16::from(self.geometry.format().number() - 1) << FORMAT.trailing_zeros()
             | self.signer.map_or(0, |_| HAS_SIGNER)
             | self.stream.map_or(0, |_| IS_STREAMED)
             | if self.is_segment() { IS_OPEN } else { 0 };
@@ -216,10 +219,16 @@ impl Header {
 fn parse_geometry(rest: &mut &[u8]) -> Result<(Geometry, u16), Malformed> {
     let (len, width, parity) = (rest.try_get_u32()?, rest.try_get_u16()?, rest.try_get_u8()?);
     let flags = width & (HAS_GROUPS | HAS_SIGNER | IS_STREAMED | IS_OPEN);
-    let geometry = Geometry::new(len as usize, (width & !flags).into());
+    let format = Format::from_number(format_number(width)).ok_or(Malformed)?;
+    let geometry = Geometry::new(len as usize, (width & !(flags | FORMAT)).into());
+    let geometry = geometry.map(|geometry| geometry.in_format(format));
     let geometry = geometry.and_then(|geometry| geometry.with_parity_byte(parity));
     let geometry = geometry.map_err(|_| Malformed)?;
     Ok((if flags & IS_STREAMED == 0 { geometry } else { geometry.streamed() }, flags))
+}
+
+fn format_number(width_field: u16) -> u8 {
+    ((width_field & FORMAT) >> FORMAT.trailing_zeros()) as u8 + 1
 }
 
 fn parse_stream(
@@ -247,6 +256,31 @@ fn parse_hub(rest: &mut &[u8]) -> Result<Option<Hub>, Malformed> {
 
 fn digest(body: &[u8]) -> [u8; 32] {
     blake3::derive_key("rhizome 1 header", body)
+}
+
+/// A header of a format that this release does not know. Its sender is not at fault.
+///
+/// Every format keeps the fields up to the width, the digest and the signature's place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UnknownFormat {
+    /// The format's number.
+    pub number: u8,
+    /// The block's height.
+    pub height: Height,
+    /// The header's [tag](SignedHeader::tag).
+    pub tag: Tag,
+}
+
+impl UnknownFormat {
+    /// Nothing if the format is known, or the bytes are too few for any header.
+    pub fn of(header: &[u8]) -> Option<UnknownFormat> {
+        let (body, _) = header.split_last_chunk::<64>()?;
+        let mut rest = body.get(32 + 32..)?;
+        let height = Height(rest.try_get_u64().ok()?);
+        let number = format_number(rest.get(8 + 4..)?.try_get_u16().ok()?);
+        let tag = *digest(body).first_chunk()?;
+        Format::from_number(number).is_none().then_some(UnknownFormat { number, height, tag })
+    }
 }
 
 /// A header with its signature, which may not have been verified yet.
@@ -353,7 +387,7 @@ impl SignedHeader {
     pub fn continues(&self, earlier: &SignedHeader) -> bool {
         earlier.is_segment()
             && self.anchor == earlier.anchor
-            && self.fields.geometry.width() == earlier.fields.geometry.width()
+            && self.fields.geometry.is_coded_like(earlier.fields.geometry)
             && self.block_len() > earlier.block_len()
     }
 

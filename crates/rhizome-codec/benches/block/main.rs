@@ -49,7 +49,7 @@ impl Block {
     fn new(pieces: usize, rng: &mut StdRng) -> Outcome<Self> {
         let mut bytes = vec![0; BLOCK_LEN];
         rng.fill_bytes(&mut bytes);
-        let width = Geometry::width_for(PIECE_ROOM);
+        let width = rhizome_codec::Format::Dense.width_for(PIECE_ROOM);
         let piece_len = Geometry::new(BLOCK_LEN, width)?.bytes(0).len() / GENERATION_PIECES;
         let generation_len = pieces * piece_len;
 

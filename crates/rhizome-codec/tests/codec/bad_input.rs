@@ -11,7 +11,10 @@ fn impossible_geometries_are_refused() {
         Geometry::new(MAX_BLOCK_LEN + 1, WIDTH),
         Err(GeometryError::BlockLen(MAX_BLOCK_LEN + 1))
     );
-    assert_eq!(Geometry::new(1, Geometry::width_for(96)), Err(GeometryError::Width(0)));
+    assert_eq!(
+        Geometry::new(1, rhizome_codec::Format::Dense.width_for(96)),
+        Err(GeometryError::Width(0))
+    );
     assert_eq!(Geometry::new(1, MAX_WIDTH + 1), Err(GeometryError::Width(MAX_WIDTH + 1)));
     for (pieces, width) in [(0, 1), (33, 1), (1, 0), (1, usize::MAX), (usize::MAX, 1)] {
         assert_eq!(Piece::parse(&[2; 34], pieces, width), Err(ParseError::Shape));

@@ -7,7 +7,7 @@ use super::*;
 
 /// The room for a piece in an IPv6 packet of that size.
 fn width_at(mtu: usize) -> usize {
-    Geometry::width_for(mtu - 48 - 24 - 19)
+    rhizome_codec::Format::Dense.width_for(mtu - 48 - 24 - 19)
 }
 
 /// Sends a generation down a line of relays that lose 30 % of pieces and never decode.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use curve25519_dalek::Scalar;
 use rand::Rng;
-use rhizome_codec::{ELEMENT_BYTES, Piece, Source, edit_payload, payload_len};
+use rhizome_codec::{ELEMENT_BYTES, Format, Piece, Source, edit_payload, payload_len};
 use rhizome_mesh::backend::Shape;
 use rhizome_mesh::{Backend, Ristretto};
 
@@ -19,7 +19,7 @@ pub trait LabBackend: Backend {
     /// Fresh mixes of a chunk.
     fn encode(chunk: &Bytes, shape: Shape, count: usize, rng: &mut impl Rng) -> Vec<Self::Piece>;
     /// Appends a piece, with `bits` to a coefficient. Its length depends on nothing else.
-    fn write(piece: &Self::Piece, bits: u8, out: &mut Vec<u8>);
+    fn write(piece: &Self::Piece, format: Format, bits: u8, out: &mut Vec<u8>);
     /// Adds a small error to the piece that `bytes` ends in. Opposite errors cancel in a sum.
     fn shift(bytes: &mut [u8], width: usize, error: i16);
     /// Multiplies a payload, as a valid piece with so many times the coefficients would have it.
@@ -41,8 +41,8 @@ impl LabBackend for Ristretto {
         (0..count).map(|_| source.recode(rng)).collect()
     }
 
-    fn write(piece: &Piece, bits: u8, out: &mut Vec<u8>) {
-        piece.write(bits, out);
+    fn write(piece: &Piece, format: Format, bits: u8, out: &mut Vec<u8>) {
+        piece.write_in(format, bits, out);
     }
 
     fn shift(bytes: &mut [u8], width: usize, error: i16) {

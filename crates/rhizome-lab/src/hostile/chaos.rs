@@ -152,7 +152,8 @@ fn send_about<B: LabBackend>(scene: &mut Scene<B>, peer: PeerId, header: &Signed
             let (generation, key) = (index as u16, scene.mesh.overlay().binding_key(peer));
             scene.send_manifest(peer, header, (generation, manifest.bytes()), 2);
             let binding = manifest.binding(&key.unwrap_or_default());
-            let head = PieceHead { height, generation, binding, left: 0, last_run: true };
+            let head =
+                PieceHead { height, generation, binding, left: 0, last_run: true, is_short: false };
             let pieces = B::encode(&chunk, shape, (shape.pieces * 2).min(40), &mut scene.rng);
             scene.added.extend(run_of::<B>(peer, head, shape, &Vec::from_iter(&pieces)));
         }

@@ -43,7 +43,10 @@ impl Duds {
             height: Height(height),
             previous: Height(height - 1),
             geometry: Geometry::new(block_len, roster.width()).ok()?,
-            generators: Header::name_generators(roster, &roster.member(producer).generators),
+            generators: Header::name_generators(
+                roster.width(),
+                &roster.member(producer).generators,
+            ),
             hash: rhizome_mesh::BlockHash(scene.rng.random()),
             ..latest.clone()
         };
@@ -238,7 +241,7 @@ pub(super) fn made_up_header<B: LabBackend>(
         previous: Height(height - 1),
         geometry: Geometry::new(len, roster.width()).ok()?,
         pace: Duration::from_millis(2),
-        generators: Header::name_generators(roster, &roster.member(scene.me).generators),
+        generators: Header::name_generators(roster.width(), &roster.member(scene.me).generators),
         hash: scene.rng.random::<[u8; 32]>().into(),
         hub: None,
         stream: None,

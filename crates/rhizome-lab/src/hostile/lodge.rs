@@ -162,7 +162,14 @@ impl<B: LabBackend> Tactic<B> for Clog<B> {
                 continue;
             };
             let (height, generation) = (header.height(), generation as u16);
-            let head = PieceHead { height, generation, binding, left: 0, last_run: false };
+            let head = PieceHead {
+                height,
+                generation,
+                binding,
+                left: 0,
+                last_run: false,
+                is_short: false,
+            };
             let pieces = B::encode(&chunk, shape, 1, &mut scene.rng);
             scene.added.extend(run_of::<B>(target, head, shape, &Vec::from_iter(&pieces)));
         }
@@ -272,8 +279,14 @@ impl<B: LabBackend> Tactic<B> for Lodge {
         scene.send_manifest(target, &last.header, (0, manifest.bytes()), COPIES);
         let binding =
             manifest.binding(&scene.mesh.overlay().binding_key(target).unwrap_or_default());
-        let head =
-            PieceHead { height: name.height, generation: 0, binding, left: 0, last_run: true };
+        let head = PieceHead {
+            height: name.height,
+            generation: 0,
+            binding,
+            left: 0,
+            last_run: true,
+            is_short: false,
+        };
         let pieces = B::encode(&chunk, shape, COPIES, &mut scene.rng);
         self.pieces = run_of::<B>(target, head, shape, &Vec::from_iter(&pieces));
     }

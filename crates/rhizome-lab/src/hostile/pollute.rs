@@ -131,17 +131,18 @@ pub(super) struct Inflate;
 impl<B: LabBackend> Tactic<B> for Inflate {
     fn say(&mut self, scene: &mut Scene<B>, outgoing: Outgoing) -> Option<Outgoing> {
         let Some(head) = run_head(&outgoing) else { return Some(outgoing) };
-        let Shape { pieces, width, .. } = scene.shape(&head)?;
+        let Shape { format, pieces, width, .. } = scene.shape(&head)?;
+        let bits = format.most_bits(pieces);
         let mut frames = Vec::new();
         for frame in outgoing.frames.chunks(outgoing.frame_len) {
             let (head, piece) = frame.split_at(head.encoded_len());
-            let (coefficients, payload) = Coefficients::parse(piece, pieces).ok()?;
+            let (coefficients, payload) = format.parse_coefficients(piece, pieces).ok()?;
             let values = coefficients.as_array();
             let largest = values.iter().map(|value| value.saturating_abs()).max()?;
-            let factor = i16::MAX / largest;
+            let factor = ((i16::MAX >> (Coefficients::MAX_BITS - bits)) / largest).max(1);
             frames.extend_from_slice(head);
             let inflated = Coefficients::from_array(values.map(|value| value * factor));
-            inflated.write(pieces, Coefficients::MAX_BITS, &mut frames);
+            format.write_coefficients(&inflated, pieces, bits, &mut frames);
             let start = frames.len();
             frames.extend_from_slice(payload);
             B::scale(&mut frames[start..], width, factor);

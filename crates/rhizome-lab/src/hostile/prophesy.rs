@@ -77,6 +77,7 @@ impl<B: LabBackend> Tactic<B> for Prophesy {
                     binding,
                     left: 0,
                     last_run: false,
+                    is_short: false,
                 };
                 for _ in 0..2 {
                     let pieces = B::encode(&chunk, shape, Self::RUN, &mut scene.rng);

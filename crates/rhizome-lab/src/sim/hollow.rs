@@ -12,7 +12,7 @@ use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use rand::{CryptoRng, Rng};
 use rhizome_codec::{
-    Coefficients, Combination, GENERATION_PIECES, Geometry, POINT_BYTES, payload_len,
+    Coefficients, Combination, Format, GENERATION_PIECES, Geometry, POINT_BYTES, payload_len,
 };
 use rhizome_mesh::backend::{Claim, Shape, Share, Signatures, Undecodable, Verdict};
 use rhizome_mesh::{Backend, BlockHash, Manifest, PublicKey, SignedHeader};
@@ -87,8 +87,8 @@ impl<const CHECKED: bool> LabBackend for Hollow<CHECKED> {
         mixes.map(piece).collect()
     }
 
-    fn write(piece: &HollowPiece, bits: u8, out: &mut Vec<u8>) {
-        piece.coefficients.write(piece.pieces.into(), bits, out);
+    fn write(piece: &HollowPiece, format: Format, bits: u8, out: &mut Vec<u8>) {
+        format.write_coefficients(&piece.coefficients, piece.pieces.into(), bits, out);
         out.extend_from_slice(&piece.payload.to_le_bytes());
     }
 
@@ -177,7 +177,7 @@ impl<const CHECKED: bool> Backend for Hollow<CHECKED> {
     }
 
     fn parse(bytes: &[u8], shape: Shape) -> Option<HollowPiece> {
-        let (coefficients, payload) = Coefficients::parse(bytes, shape.pieces).ok()?;
+        let (coefficients, payload) = shape.format.parse_coefficients(bytes, shape.pieces).ok()?;
         let payload = i64::from_le_bytes(payload.try_into().ok()?);
         Some(HollowPiece { coefficients, payload, pieces: shape.pieces as u8 })
     }
@@ -222,13 +222,6 @@ impl<const CHECKED: bool> Backend for Hollow<CHECKED> {
 
     fn row_coefficients(row: &HollowPiece) -> &Coefficients {
         &row.coefficients
-    }
-
-    fn draw(rows: &Vec<HollowPiece>, rng: &mut impl Rng) -> Option<Combination> {
-        let first = rows.first()?;
-        let all: [_; GENERATION_PIECES] =
-            std::array::from_fn(|row| rows.get(row).unwrap_or(first).coefficients);
-        Combination::draw(&all[..rows.len().min(GENERATION_PIECES)], rng)
     }
 
     fn recode(rows: &Vec<HollowPiece>, mixes: &[Combination], payloads: &mut [&mut [u8]]) {

@@ -557,7 +557,7 @@ fn a_wiped_producer_among_a_crowd_never_signs_below_the_window_whatever_its_neig
     for height in (1000..1240).filter(|height| height % 240 != 1) {
         let seat = (height - 1) % 240;
         let Member { key, generators, .. } = &members[seat as usize];
-        let generators = Header::name_generators(&world.roster, generators);
+        let generators = Header::name_generators(world.roster.width(), generators);
         let header = Header { producer: *key, generators, ..draft::<Hollow>(0, height, 1000).0 };
         let header = header.sign::<Hollow>(&identity(seat));
         world.send(0, 0, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());

@@ -100,9 +100,16 @@ impl Part {
         let (height, generation) = (self.header.height(), self.generation as u16);
         let binding = self.manifest.binding(link_key);
         let frame = |(piece, left): (&B::Piece, u8)| {
-            let head = PieceHead { height, generation, binding, left, last_run: seed & 1 == 1 };
+            let head = PieceHead {
+                height,
+                generation,
+                binding,
+                left,
+                last_run: seed & 1 == 1,
+                is_short: false,
+            };
             let mut frame = Frame::Piece(head, &[]).to_vec();
-            B::write(piece, B::coefficients(piece).bits(), &mut frame);
+            B::write(piece, shape.format, B::coefficients(piece).bits(), &mut frame);
             frame
         };
         pieces.iter().zip((0..count).rev()).map(frame).collect()

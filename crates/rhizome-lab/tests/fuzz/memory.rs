@@ -29,7 +29,7 @@ fn with_large_blocks(count: u8) -> (World<Hollow>, Vec<Large>) {
         let address = SocketAddr::from(([127, 0, 0, 1], height.into()));
         let member = Member::producer(&producer, address, ROSTER.mtu()).expect("a fit MTU");
         let (header, bytes) = draft::<Hollow>(0, height.into(), LARGEST);
-        let generators = Header::name_generators(&ROSTER, &member.generators);
+        let generators = Header::name_generators(ROSTER.width(), &member.generators);
         let header =
             Header { producer: member.key, generators, ..header }.sign::<Hollow>(&producer);
         members.push(member);

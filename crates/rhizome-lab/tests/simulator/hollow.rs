@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rhizome_codec::{Coefficients, Rank};
+use rhizome_codec::{Coefficients, Combination, Rank};
 use rhizome_lab::hostile::LabBackend;
 use rhizome_lab::sim::{Hollow, HollowPiece};
 use rhizome_mesh::backend::{Claim, Shape, Verdict};
@@ -12,7 +12,8 @@ use rhizome_mesh::{Backend, Ristretto};
 type Checked = Hollow<true>;
 type Unchecked = Hollow<false>;
 
-const SHAPE: Shape = Shape { pieces: 32, width: 42, bytes: 40_000 };
+const SHAPE: Shape =
+    Shape { format: rhizome_codec::Format::Dense, pieces: 32, width: 42, bytes: 40_000 };
 const CHUNK: Bytes = Bytes::from_static(b"four");
 
 fn rng() -> StdRng {
@@ -29,7 +30,7 @@ fn pieces() -> Vec<HollowPiece> {
 
 fn wire<B: LabBackend>(piece: &B::Piece) -> Vec<u8> {
     let mut bytes = Vec::new();
-    B::write(piece, Coefficients::MAX_BITS, &mut bytes);
+    B::write(piece, SHAPE.format, Coefficients::MAX_BITS, &mut bytes);
     bytes
 }
 
@@ -57,7 +58,8 @@ fn verdicts<const CHECKED: bool>(pieces: &[HollowPiece]) -> String {
 /// How many of 400 mixes of some rows are valid.
 fn valid_mixes(rows: Vec<HollowPiece>) -> usize {
     let mut rng = rng();
-    let mixes = (0..400).filter_map(|_| Unchecked::draw(&rows, &mut rng));
+    let held = Vec::from_iter(rows.iter().map(Unchecked::row_coefficients).copied());
+    let mixes = (0..400).filter_map(|_| Combination::draw(&held, &mut rng));
     let pieces = mixes.filter_map(|mix| {
         let (mut bytes, mut payload) = (Vec::new(), [0; size_of::<i64>()]);
         mix.coefficients.write(SHAPE.pieces, Coefficients::MAX_BITS, &mut bytes);

@@ -160,7 +160,7 @@ fn a_producers_new_generators_replace_those_that_a_node_has_used() {
     let (mut scene, producer) = (Scene::new(), HONEST + SECOND);
     let mut members = Vec::from_iter(ROSTER.ids().map(|id| ROSTER.member(id).clone()));
     members[producer].generators.rotate_left(32);
-    let generators = Header::name_generators(&ROSTER, &members[producer].generators);
+    let generators = Header::name_generators(ROSTER.width(), &members[producer].generators);
     scene.world.roster = roster_of(members);
     scene.world.restart(VICTIM, false);
     assert!(scene.world.run_until(5000, |it| it.nodes[VICTIM].mesh.status().neighbours == 3));

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use rand::{CryptoRng, Rng};
-use rhizome_codec::{Coefficients, Combination, Geometry};
+use rhizome_codec::{Coefficients, Combination, Format, Geometry};
 use rhizome_lab::{hostile::LabBackend, plan::BlockPlan};
 use rhizome_mesh::backend::{Claim, Shape, Share, Signatures, Undecodable, Verdict};
 use rhizome_mesh::{Backend, BlockHash, PublicKey, Ristretto, SignedHeader};
@@ -71,7 +71,6 @@ impl Backend for Spy {
         fn push(recoder: &mut Self::Recoder, piece: Self::Verified);
         fn rows(recoder: &Self::Recoder) -> &[Self::Verified];
         fn row_coefficients(row: &Self::Verified) -> &Coefficients;
-        fn draw(recoder: &Self::Recoder, rng: &mut impl Rng) -> Option<Combination>;
         fn recode(recoder: &Self::Recoder, mixes: &[Combination], payloads: &mut [&mut [u8]]);
         fn encode_chunk(chunk: &Bytes, shape: Shape, mixes: &[Combination], payloads: &mut [&mut [u8]]);
         fn decode(rows: &[Self::Verified], shape: Shape) -> Result<Bytes, Undecodable>;
@@ -87,7 +86,7 @@ impl LabBackend for Spy {
     delegate! {
         fn block(plan: &BlockPlan, seed: u64) -> Bytes;
         fn encode(chunk: &Bytes, shape: Shape, count: usize, rng: &mut impl Rng) -> Vec<Self::Piece>;
-        fn write(piece: &Self::Piece, bits: u8, out: &mut Vec<u8>);
+        fn write(piece: &Self::Piece, format: Format, bits: u8, out: &mut Vec<u8>);
         fn shift(bytes: &mut [u8], width: usize, error: i16);
         fn scale(payload: &mut [u8], width: usize, factor: i16);
         fn forge(bytes: &mut [u8], trapdoor_seed: &[u8; 32], width: usize);

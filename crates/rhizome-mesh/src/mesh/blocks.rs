@@ -13,7 +13,7 @@ use rhizome_multicast::score::Observation;
 use rhizome_multicast::slot::Sender;
 use rhizome_multicast::time::{LIVE_FOR, Timer};
 use rhizome_multicast::transfer::Transfer;
-use rhizome_wire::header::SignedHeader;
+use rhizome_wire::header::{SignedHeader, UnknownFormat};
 use rhizome_wire::names::{BlockName, Height};
 use rhizome_wire::wire::{Feedback, Frame, PieceHead};
 
@@ -81,7 +81,7 @@ impl<B: Backend> Mesh<B> {
         bytes: &[u8],
     ) {
         let Ok(header) = SignedHeader::parse_any(bytes) else {
-            return self.multicast.out.observe(from.id, Observation::Malformed);
+            return self.refuse_headers(now, from, &[bytes]);
         };
         self.compare_header(now, from, &header);
         let Mesh { table, multicast, .. } = self;
@@ -107,6 +107,17 @@ impl<B: Backend> Mesh<B> {
             let born = born.map(|born| if has_waited { now } else { born });
             self.gate.handle_header(now, from, (header, born), table, multicast);
         }
+    }
+
+    /// Deals with headers that do not parse. One of a later format counts against nobody, and is declined, so that
+    /// its sender neither pushes the block nor takes this node for deaf.
+    pub(super) fn refuse_headers(&mut self, now: Time, from: Sender, headers: &[&[u8]]) {
+        let Some(unknown) = headers.iter().find_map(|header| UnknownFormat::of(header)) else {
+            return self.observe(now, from.id, Observation::Malformed);
+        };
+        let Multicast { around, out, .. } = &mut self.multicast;
+        out.counters.headers_of_unknown_formats += 1;
+        answers::decline(now, from.slot, (unknown.height, unknown.tag), around, &mut out.uplink);
     }
 
     pub(super) fn list(&mut self, now: Time, header: SignedHeader, born: Option<Time>) {

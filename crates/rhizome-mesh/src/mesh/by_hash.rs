@@ -7,7 +7,6 @@ use rhizome_multicast::backend::Backend;
 use rhizome_multicast::event::{Block, Event, Fetched, NoBlock, ReplyPath};
 use rhizome_multicast::job::Task;
 use rhizome_multicast::multicast::Multicast;
-use rhizome_multicast::score::Observation;
 use rhizome_multicast::slot::Sender;
 use rhizome_overlay::Standing;
 use rhizome_wire::header::SignedHeader;
@@ -151,7 +150,7 @@ impl<B: Backend> Mesh<B> {
 
     pub(super) fn handle_offer(&mut self, now: Time, from: Sender, hops: u8, header: &[u8]) {
         let Ok(header) = SignedHeader::parse(header) else {
-            return self.observe(now, from.id, Observation::Malformed);
+            return self.refuse_headers(now, from, &[header]);
         };
         let offerer = (from.slot, self.multicast.around.neighbours.is_source(from.slot));
         match self.searches.handle_offer::<B>(&self.multicast.config, offerer, hops, header) {

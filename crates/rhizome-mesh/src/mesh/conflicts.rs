@@ -4,7 +4,6 @@ use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::conflicts::Conflict;
 use rhizome_multicast::multicast::Multicast;
-use rhizome_multicast::score::Observation;
 use rhizome_multicast::slot::Sender;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::wire::Frame;
@@ -40,7 +39,7 @@ impl<B: Backend> Mesh<B> {
             return;
         }
         let Some(conflict) = Conflict::parse(first, second) else {
-            return self.observe(now, from.id, Observation::Malformed);
+            return self.refuse_headers(now, from, &[first, second]);
         };
         let Mesh { disputes, gate, table, multicast, .. } = self;
         if !disputes.handle_conflict::<B>(now, &conflict, table, &mut multicast.out.events) {

@@ -169,7 +169,7 @@ impl<B: Backend> Mesh<B> {
             _ if !self.multicast.around.neighbours.allow_frame(now, slot, &frame) => {}
             Frame::Piece(head, _) => {
                 let spacing =
-                    self.multicast.around.piece_spacing(self.multicast.config.roster.width());
+                    self.multicast.around.piece_spacing(self.multicast.config.usual_width());
                 let at = self.multicast.without_tick(now);
                 self.multicast.around.neighbours.record_run(at, slot, head.left, spacing);
                 self.handle_data(now, from, &frame, payload);

@@ -146,7 +146,7 @@ impl Streams {
     /// gone on from the beginnings below the block that it `signed_last`.
     pub fn due(
         &self,
-        width: usize,
+        width_at: impl Fn(Height) -> usize,
         signed_last: impl Fn() -> Height,
     ) -> impl Iterator<Item = (StreamId, Bytes, usize)> {
         let has_room = move || {
@@ -158,8 +158,10 @@ impl Streams {
                 None if self.begun(id.height).is_none() && has_room() => 0,
                 _ => return None,
             };
-            let (supply, each) =
-                (supply.as_ref()?, Geometry::new(1, width).ok()?.streamed().source_len());
+            let (supply, each) = (
+                supply.as_ref()?,
+                Geometry::new(1, width_at(id.height)).ok()?.streamed().source_len(),
+            );
             let count = supply.len.saturating_sub(1) / each / Stream::GROUP * Stream::GROUP;
             (count > signed).then(|| (id, supply.note.clone(), count * each))
         })

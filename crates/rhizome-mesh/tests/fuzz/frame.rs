@@ -55,7 +55,8 @@ fn check_manifest(header: &SignedHeader, generation: usize, bytes: &[u8]) {
     let (points, rest) = manifest.commitments().as_chunks();
     let is_point = |bytes: &[u8; 32]| CompressedRistretto(*bytes).decompress().is_some();
     let sound = rest.is_empty() && (1..=32).contains(&points.len()) && points.iter().all(is_point);
-    let shape = Shape { pieces: points.len(), width: 1, bytes: 1 };
+    let shape =
+        Shape { format: rhizome_codec::Format::Dense, pieces: points.len(), width: 1, bytes: 1 };
     assert_eq!(Ristretto::commitments(manifest.commitments(), shape).is_some(), sound);
 }
 

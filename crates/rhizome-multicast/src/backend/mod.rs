@@ -12,8 +12,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 pub use parts::{PARTS, Parts};
-use rand::{CryptoRng, Rng};
-use rhizome_codec::{Coefficients, Combination, Geometry};
+use rand::CryptoRng;
+use rhizome_codec::{Coefficients, Combination, Format, Geometry};
 pub use rhizome_overlay::Signatures;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::BlockHash;
@@ -25,6 +25,8 @@ pub type Share = rhizome_codec::Share<Bytes>;
 /// The dimensions of one generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shape {
+    /// How the generation is coded.
+    pub format: Format,
     /// How many source pieces the generation has, which is its full rank.
     pub pieces: usize,
     /// Field elements in a piece.
@@ -37,10 +39,16 @@ impl Shape {
     /// The shape of one generation of a block.
     pub fn of(geometry: Geometry, generation: usize) -> Shape {
         Shape {
+            format: geometry.format(),
             pieces: geometry.pieces(generation),
             width: geometry.width(),
             bytes: geometry.chunk_len(generation),
         }
+    }
+
+    /// The most bits that a coefficient may have.
+    pub fn most_bits(self) -> u8 {
+        self.format.most_bits(self.pieces)
     }
 }
 
@@ -150,8 +158,6 @@ pub trait Backend: Signatures + Sized + 'static {
     fn rows(recoder: &Self::Recoder) -> &[Self::Verified];
     /// The combination that a row is.
     fn row_coefficients(row: &Self::Verified) -> &Coefficients;
-    /// Chooses a fresh combination of the rows.
-    fn draw(recoder: &Self::Recoder, rng: &mut impl Rng) -> Option<Combination>;
     /// Writes the payloads of these combinations of the rows. On the wire each follows its coefficients.
     fn recode(recoder: &Self::Recoder, combinations: &[Combination], payloads: &mut [&mut [u8]]);
     /// Like [`Backend::recode`], for combinations of a chunk's source pieces.

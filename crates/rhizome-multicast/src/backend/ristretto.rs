@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 
 use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
-use rand::{CryptoRng, Rng};
+use rand::CryptoRng;
 use rhizome_codec as codec;
 use rhizome_codec::{Coefficients, Combination, DecodeError, Geometry, POINT_BYTES, Source};
 use rhizome_overlay::PublicKey;
@@ -87,7 +87,7 @@ impl Backend for Ristretto {
     }
 
     fn parse(bytes: &[u8], shape: Shape) -> Option<Self::Piece> {
-        codec::Piece::parse(bytes, shape.pieces, shape.width).ok()
+        codec::Piece::parse_in(shape.format, bytes, shape.pieces, shape.width).ok()
     }
 
     fn coefficients(piece: &Self::Piece) -> &Coefficients {
@@ -131,10 +131,6 @@ impl Backend for Ristretto {
 
     fn row_coefficients(row: &Self::Verified) -> &Coefficients {
         row.coefficients()
-    }
-
-    fn draw(recoder: &Self::Recoder, rng: &mut impl Rng) -> Option<Combination> {
-        recoder.draw(rng)
     }
 
     fn recode(recoder: &Self::Recoder, combinations: &[Combination], payloads: &mut [&mut [u8]]) {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rhizome_codec::{Geometry, POINT_BYTES};
+use rhizome_codec::Geometry;
 use rhizome_overlay::Roster;
 use rhizome_wire::manifest::Manifest;
 
@@ -22,7 +22,7 @@ impl Block {
     pub fn is_sound(&self, roster: &Roster, seed: [u8; 32]) -> bool {
         let (header, fields) = (&self.header, self.header.fields());
         let is_of_network =
-            fields.network == roster.network_id() && fields.geometry.width() == roster.width();
+            fields.network == roster.network_id() && roster.carries(fields.geometry);
         if !(self.is_whole() && is_of_network && header.is_signed::<Ristretto>()) {
             return false;
         }
@@ -42,14 +42,13 @@ impl Block {
     }
 
     fn named_generators(&self, roster: &Roster) -> Option<<Ristretto as Backend>::Generators> {
-        let (fields, width) = (self.header.fields(), roster.width());
+        let (fields, width) = (self.header.fields(), self.header.fields().geometry.width());
         let bytes = if self.generators.is_empty() {
             fields.generators_in(roster)?
         } else {
             &self.generators
         };
-        let are_named = bytes.len() == width * POINT_BYTES && fields.names(bytes);
-        are_named.then(|| Ristretto::generators(bytes, width))?
+        fields.names(bytes).then(|| Ristretto::generators(bytes, width))?
     }
 }
 

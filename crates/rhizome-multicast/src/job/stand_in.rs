@@ -34,7 +34,7 @@ impl Block {
             previous: name.height.below(),
             geometry,
             pace: Duration::ZERO,
-            generators: Header::name_generators(roster, &generators),
+            generators: Header::name_generators(roster.width(), &generators),
             hash: name.hash,
             hub: None,
             note: Bytes::new(),

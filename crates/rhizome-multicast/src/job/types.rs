@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use rhizome_codec::POINT_BYTES;
 use rhizome_link::{PeerId, Time};
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::manifest::Manifest;
@@ -50,13 +51,12 @@ pub struct BlockId {
 /// A producer's generators, decompressed by the first worker that needs them.
 pub struct LazyGenerators<B: Backend> {
     bytes: Bytes,
-    width: usize,
     parsed: OnceLock<Option<B::Generators>>,
 }
 
 impl<B: Backend> LazyGenerators<B> {
-    pub fn new(bytes: Bytes, width: usize) -> Self {
-        LazyGenerators { bytes, width, parsed: OnceLock::new() }
+    pub fn new(bytes: Bytes) -> Self {
+        LazyGenerators { bytes, parsed: OnceLock::new() }
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -68,7 +68,9 @@ impl<B: Backend> LazyGenerators<B> {
     }
 
     pub(super) fn get(&self) -> Option<&B::Generators> {
-        self.parsed.get_or_init(|| B::generators(&self.bytes, self.width)).as_ref()
+        self.parsed
+            .get_or_init(|| B::generators(&self.bytes, self.bytes.len() / POINT_BYTES))
+            .as_ref()
     }
 }
 

@@ -150,7 +150,14 @@ impl Node {
         bytes.resize(bytes.len() + payload_len(shape.width), 0);
         let piece = Ristretto::parse(&bytes, shape).unwrap();
         let (generation, binding) = (generation as u16, [0; 6]);
-        let head = PieceHead { height: Height(1), generation, binding, left: 0, last_run };
+        let head = PieceHead {
+            height: Height(1),
+            generation,
+            binding,
+            left: 0,
+            last_run,
+            is_short: false,
+        };
         (piece, head)
     }
 

@@ -498,7 +498,7 @@ impl<B: Backend> Verifier<B> {
     pub fn challenge(&mut self, bytes: &Bytes) -> Challenge<B> {
         let kept = self.generators.iter().position(|generators| generators.bytes() == bytes);
         let generators = (kept.and_then(|at| self.generators.remove(at)))
-            .unwrap_or_else(|| Arc::new(LazyGenerators::new(bytes.clone(), self.roster.width())));
+            .unwrap_or_else(|| Arc::new(LazyGenerators::new(bytes.clone())));
         self.generators.push_front(Arc::clone(&generators));
         self.generators.truncate(MAX_GENERATORS);
         Challenge { generators, seed: self.secret_rng.random() }

@@ -9,7 +9,7 @@ use rhizome_codec::{Generators, POINT_BYTES, Trapdoor};
 use serde::{Deserialize, Serialize};
 
 use super::fields::{Fields, write_fields};
-use super::{MemberAddress, MemberName, RosterError, WitnessSet, width_at};
+use super::{MemberAddress, MemberName, RosterError, WitnessSet, widths_at};
 use crate::identity::Identity;
 use crate::link_proof::LinkProof;
 use crate::names::PublicKey;
@@ -193,7 +193,7 @@ impl Member {
         address: impl Into<MemberAddress>,
         mtu: usize,
     ) -> Result<Self, RosterError> {
-        let trapdoor = Trapdoor::from_seed(&identity.trapdoor_seed(), width_at(mtu)?);
+        let trapdoor = Trapdoor::from_seed(&identity.trapdoor_seed(), *widths_at(mtu)?.end());
         let generators = trapdoor.generators().to_bytes();
         Ok(Self { producer: true, generators, ..Self::relay(identity, address) })
     }
@@ -306,13 +306,19 @@ impl Member {
     }
 
     /// Drops what a roster has no use for: the proof, and the generators that only a larger MTU needs.
-    /// Those for a smaller one come first.
+    /// Those for a smaller one come first. Any beyond the [needed](Self::check) ones allow wider pieces, if they are valid.
     pub(super) fn fit(&mut self, mtu: usize) {
         self.link_proof = None;
-        self.generators.truncate(self.generators_needed(mtu) * POINT_BYTES);
+        let needed = self.generators_needed(mtu).saturating_mul(POINT_BYTES);
+        let useful = widths_at(mtu).map_or(0, |widths| widths.end() * POINT_BYTES);
+        self.generators.truncate(useful);
+        let further = self.generators.get(needed..).unwrap_or_default();
+        if !self.producer || !Generators::are_valid(further) {
+            self.generators.truncate(needed);
+        }
     }
 
     fn generators_needed(&self, mtu: usize) -> usize {
-        if self.producer { width_at(mtu).unwrap_or(usize::MAX) } else { 0 }
+        if self.producer { widths_at(mtu).map_or(usize::MAX, |widths| *widths.start()) } else { 0 }
     }
 }

@@ -5,7 +5,7 @@
 
 use bytes::BufMut;
 
-use super::{BUNDLE, MANIFEST, PIECE};
+use super::{BUNDLE, MANIFEST, PIECE, SHORT_PIECE};
 
 /// The most frames in a bundle.
 const MAX_FRAMES: usize = 8;
@@ -64,7 +64,7 @@ fn is_sound(bytes: &[u8]) -> bool {
 }
 
 fn may_be_bundled(frame: &[u8]) -> bool {
-    !matches!(frame.first(), None | Some(&(PIECE | MANIFEST | BUNDLE)))
+    !matches!(frame.first(), None | Some(&(PIECE | SHORT_PIECE..|MANIFEST| BUNDLE)))
 }
 
 /// The frames after a bundle's first byte. A truncated one is left unread.

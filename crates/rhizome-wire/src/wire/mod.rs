@@ -10,6 +10,7 @@ mod epoch;
 mod feedback;
 mod inventory;
 mod names;
+mod piece;
 mod poll;
 mod search;
 mod spans;
@@ -30,6 +31,7 @@ pub use feedback::{Feedback, MAX_REPORTS, RankReport};
 pub use inventory::find;
 pub use inventory::{Backlist, Inventory, MAX_HEIGHTS};
 pub use names::{Name, Names, NamesRequest};
+pub use piece::PieceHead;
 pub use poll::{Poll, PollAnswer};
 pub use search::{Flood, Query};
 pub use spans::{MAX_SPAN_BYTES, fitting as fitting_spans};
@@ -65,6 +67,8 @@ const TALLIES: u8 = 0x2f;
 const CONFLICT: u8 = 0x38;
 const CONFLICT_HEARD: u8 = 0x39;
 const DOUBT: u8 = 0x41;
+/// All kinds from this one on are a piece with a short head.
+const SHORT_PIECE: u8 = 0x80;
 /// The kinds that later releases may send without asking. Any other needs a version or a feature.
 const OPTIONAL: RangeInclusive<u8> = 0x40..=0x7f;
 
@@ -215,28 +219,6 @@ pub enum Frame<'a> {
     },
 }
 
-/// What a receiver needs in order to place a piece.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PieceHead {
-    /// The block's height.
-    pub height: Height,
-    /// The generation that the piece is a combination of.
-    pub generation: u16,
-    /// Names the manifest against which the sender vouches for the piece.
-    pub binding: Binding,
-    /// How many more pieces of this generation follow back to back. Such a series is a *run*.
-    pub left: u8,
-    /// The sender has full rank, and sends nothing after this run until it hears of a shortfall.
-    pub last_run: bool,
-}
-
-impl PieceHead {
-    /// The bytes of the frame before the piece itself: 12 to 19, as the height needs.
-    pub fn encoded_len(self) -> usize {
-        12 + self.height.0.max(1).ilog2() as usize / 8
-    }
-}
-
 impl<'a> Frame<'a> {
     /// Reads a whole payload.
     pub fn parse(mut bytes: &'a [u8]) -> Result<Frame<'a>, Malformed> {
@@ -253,16 +235,8 @@ impl<'a> Frame<'a> {
                 generation: rest.try_get_u16()?,
                 manifest: std::mem::take(rest),
             },
-            PIECE => {
-                let flags = rest.try_get_u8()?;
-                let head = PieceHead {
-                    height: Height(rest.try_get_uint(usize::from(flags >> 1 & 7) + 1)?),
-                    generation: rest.try_get_u16()?,
-                    binding: take(rest)?,
-                    left: rest.try_get_u8()?,
-                    last_run: flags & 1 == 1,
-                };
-                Frame::Piece(head, std::mem::take(rest))
+            kind @ (PIECE | SHORT_PIECE..) => {
+                Frame::Piece(PieceHead::parse(kind, rest)?, std::mem::take(rest))
             }
             FEEDBACK => Frame::Feedback(Feedback::parse(rest)?),
             ADVERT => Frame::Adverts(Advert::parse_all(rest)?),
@@ -336,13 +310,7 @@ impl<'a> Frame<'a> {
                 out.put_slice(manifest);
             }
             Frame::Piece(head, piece) => {
-                out.put_u8(PIECE);
-                let more_bytes = head.height.0.max(1).ilog2() as u8 / 8;
-                out.put_u8(more_bytes << 1 | u8::from(head.last_run));
-                out.put_uint(head.height.0, usize::from(more_bytes) + 1);
-                out.put_u16(head.generation);
-                out.put_slice(&head.binding);
-                out.put_u8(head.left);
+                head.write(out);
                 out.put_slice(piece);
             }
             Frame::Feedback(feedback) => {

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rand::Rng;
 use rhizome_codec::{Coefficients, Combination, Rank, payload_len};
 use rhizome_link::Time;
 use rhizome_wire::manifest::Manifest;
@@ -127,22 +126,10 @@ impl<B: Backend> Generation<B> {
         (self.verified_rank() == self.shape.pieces).then(|| Arc::clone(&rows.verified))
     }
 
-    /// Chooses `count` random combinations to send. Also returns, for the counters, how many of
-    /// them mix several rows of a generation that is below full rank.
-    pub fn draw(&self, count: usize, rng: &mut impl Rng) -> (Vec<Combination>, usize) {
-        match &self.content {
-            Content::Empty => (Vec::new(), 0),
-            Content::Decoded(_) => {
-                ((0..count).map(|_| Combination::of_source(self.shape.pieces, rng)).collect(), 0)
-            }
-            Content::Partial(rows) => {
-                let mut drawn = Vec::with_capacity(count);
-                drawn.extend((0..count).map_while(|_| B::draw(&rows.verified, rng)));
-                let early = self.verified_rank() < self.shape.pieces;
-                let recoded = drawn.iter().filter(|draw| early && draw.rows_combined() > 1).count();
-                (drawn, recoded)
-            }
-        }
+    /// The combinations that the verified rows are, in the order of their arrival. None once the generation is decoded.
+    pub fn verified_coefficients(&self) -> Vec<Coefficients> {
+        let Content::Partial(rows) = &self.content else { return Vec::new() };
+        B::rows(&rows.verified).iter().map(B::row_coefficients).copied().collect()
     }
 
     /// Writes the payloads of the combinations that were just drawn.

@@ -652,7 +652,7 @@ mod tests {
         assert_eq!(fill(&mut block), (4, Completion::Completed { is_last: true }));
         let generation = block.generation(0);
         assert_eq!((block.lacking(), generation.verified_rank()), (0, 0));
-        assert!(generation.draw(3, &mut SmallRng::seed_from_u64(2)).0.is_empty());
+        assert!(generation.verified_coefficients().is_empty());
         assert!(generation.decodable_rows().is_none());
     }
 

@@ -11,6 +11,7 @@
 //! - A peer that takes far more than it can need is slowed down, but never refused. It may be
 //!   wasting the uplink on purpose, but it may also have had to drop what it was sent.
 
+mod mixing;
 mod priority;
 mod redundancy;
 mod run;
@@ -20,10 +21,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
-use rhizome_codec::GENERATION_PIECES;
+use rhizome_codec::{Format, GENERATION_PIECES};
 use rhizome_link::{Class, Time};
 use rhizome_wire::wire::{Advertised, PieceHead};
 
+use self::mixing::Ring;
 use self::redundancy::{Receiver, Redundancy};
 use super::assembly::Stage;
 use super::seeding::Seeding;
@@ -73,6 +75,8 @@ const MAX_UNREQUESTED: u8 = 3;
 struct Burst {
     manifests: usize,
     pieces: usize,
+    /// The pieces are stairs, one for each of this node's newest rows.
+    are_stairs: bool,
 }
 
 /// The link over which the next [`Run`] goes.
@@ -114,6 +118,7 @@ struct Sent {
     ration: u8,
     /// The generation is in the uplink's queue for this peer.
     is_queued: bool,
+    ring: Ring,
 }
 
 /// Datagrams of one generation, sent back to back and not yet accounted for.
@@ -319,7 +324,7 @@ impl Upload {
             let copies = if manifest_only && burst.pieces > 0 { 1 } else { burst.manifests };
             self.send_manifests(view, generation, link, neighbour, copies)
         } else if burst.pieces > 0 && !manifest_only {
-            self.send_pieces(view, generation, link, neighbour, burst.pieces, rng)
+            self.send_pieces(view, generation, link, neighbour, burst, rng)
         } else {
             None
         };
@@ -392,7 +397,7 @@ impl Upload {
         let (state, sent) =
             (view.block.generation(generation), &self.generations[generation][slot]);
         if sent.unrequested_rest > 0 && !view.peers.is_complete(slot, generation) {
-            return Burst { manifests: 0, pieces: sent.unrequested_rest.into() };
+            return Burst { pieces: sent.unrequested_rest.into(), ..Burst::default() };
         }
         let (report, rank) = (view.peers.report(slot, generation), state.verified_rank());
         if !report.is_requested()
@@ -409,6 +414,10 @@ impl Upload {
             in_flight: sent.pieces_in_flight.into(),
             sent_at_rank: sent.at_rank.into(),
         };
+        let are_stairs = sent.rest == 0
+            && state.chunk().is_none()
+            && state.shape().format != Format::Dense
+            && view.block.stalled_for(view.now) < STANDSTILL;
         let pieces = if sent.rest > 0 {
             sent.rest.into()
         } else if state.chunk().is_some() {
@@ -417,6 +426,10 @@ impl Upload {
             // At full rank, wait for the decoder: it takes a fraction of a millisecond, and pieces
             // made from the chunk have smaller coefficients than recoded ones.
             0
+        } else if are_stairs && is_patient(view, generation, slot) {
+            0
+        } else if are_stairs {
+            rank.saturating_sub(receiver.rank.max(receiver.sent_at_rank))
         } else {
             // More will arrive here, so send no redundancy yet. A later burst covers the losses.
             rank.saturating_sub(receiver.rank + receiver.in_flight)
@@ -434,7 +447,7 @@ impl Upload {
             1.. if pieces == 0 => 0,
             in_flight => copies.saturating_sub(in_flight.into()),
         };
-        Burst { manifests, pieces }
+        Burst { manifests, pieces, are_stairs }
     }
 
     /// Once the block has stood still for [`STANDSTILL`], offers each generation that is incomplete here
@@ -486,14 +499,14 @@ impl Upload {
         Some(Run { outgoing, pieces: 0, recoded_early: 0 })
     }
 
-    /// Makes the first run of a burst of `pieces`.
+    /// Makes the first run of a burst's pieces.
     fn send_pieces<B: Backend>(
         &mut self,
         view: &View<'_, B>,
         generation: usize,
         link: Link,
         neighbour: &Neighbour,
-        pieces: usize,
+        Burst { pieces, are_stairs, .. }: Burst,
         rng: &mut impl Rng,
     ) -> Option<Run> {
         let state = view.block.generation(generation);
@@ -503,13 +516,24 @@ impl Upload {
         let granted = narrow.map_or(u64::MAX, |grant| 2 * grant.bits_per_s);
         let rate = granted.min(link.uplink_bits_per_s);
         let length = run::length(pieces, state.shape().width, rate);
-        let (drawn, recoded_early) = state.draw(length, rng);
+        let (shape, rank) = (state.shape(), state.verified_rank());
+        let sent = &mut self.generations[generation][link.slot];
+        let has_nothing =
+            sent.total == sent.manifests && view.peers.report(link.slot, generation).rank() == 0;
+        if has_nothing && state.chunk().is_some() && shape.format != Format::Dense {
+            sent.ring = Ring::new(shape.pieces, rng);
+        }
+        let steps = are_stairs.then(|| rank - pieces..rank - pieces + length);
+        let drawn = match steps.clone() {
+            Some(steps) => mixing::stairs(state, steps, rng),
+            None => mixing::mixes(state, &mut sent.ring, length, rng),
+        };
+        let recoded = drawn.iter().filter(|piece| rank < shape.pieces && piece.rows_combined() > 1);
+        let recoded_early = recoded.count();
+        let binding = state.manifest()?.binding(&neighbour.binding_key);
         let head = PieceHead {
-            height: view.block.id().height,
-            generation: generation as u16,
-            binding: state.manifest()?.binding(&neighbour.binding_key),
-            left: 0,
             last_run: length == pieces && state.chunk().is_some(),
+            ..PieceHead::new(shape.format, view.block.id().height, generation as u16, binding)
         };
         let frames = run::piece_frames(head, state, &drawn)?;
         debug_assert!(view.peers.peers().contains(link.slot), "only peers are sent pieces");
@@ -517,10 +541,12 @@ impl Upload {
         self.launch(view.now, generation, link, drawn.len() as u8, false);
         let sent = &mut self.generations[generation][link.slot];
         let rest = (pieces - length).min(u8::MAX.into()) as u8;
-        if sent.unrequested_rest > 0 {
+        if let Some(steps) = steps {
+            sent.at_rank = steps.end as u8;
+        } else if sent.unrequested_rest > 0 {
             sent.unrequested_rest = rest;
         } else if std::mem::replace(&mut sent.rest, rest) == 0 {
-            sent.at_rank = state.verified_rank() as u8;
+            sent.at_rank = rank as u8;
         }
         let outgoing = Outgoing {
             peer: neighbour.id,
@@ -585,6 +611,13 @@ impl Sent {
     fn in_flight(&mut self, is_manifest: bool) -> &mut u8 {
         if is_manifest { &mut self.manifests_in_flight } else { &mut self.pieces_in_flight }
     }
+}
+
+/// Whether a subscriber gets nothing until this node has decoded. So few nodes wait for it that the delay
+/// is worth one whole run, which is far cheaper to check and to decode than stairs and their repairs.
+fn is_patient<B: Backend>(view: &View<'_, B>, generation: usize, slot: Slot) -> bool {
+    matches!(view.advertised(slot, generation), Advertised::Subscription { size, .. } if size <= view.tuning.patient_subtree)
+        && view.is_live()
 }
 
 /// The redundancy of a burst. It is higher the less time is left for a repair, and the more nodes

@@ -1,6 +1,6 @@
 //! A run: the part of a burst that goes out in one system call, by UDP segmentation offload.
 
-use rhizome_codec::{Coefficients, Combination, payload_len};
+use rhizome_codec::{Combination, payload_len};
 use rhizome_wire::wire::{Frame, PieceHead, piece_wire_bytes};
 
 use crate::backend::Backend;
@@ -41,7 +41,7 @@ pub(super) fn piece_frames<B: Backend>(
 ) -> Option<Vec<u8>> {
     let bits = drawn.iter().map(|piece| piece.coefficients.bits()).max()?;
     let shape = state.shape();
-    let payload_at = head.encoded_len() + Coefficients::encoded_len(shape.pieces, bits);
+    let payload_at = head.encoded_len() + shape.format.coefficients_len(shape.pieces, bits);
     let frame_len = payload_at + payload_len(shape.width) - B::omitted_from_piece(shape);
     let (mut frames, mut front) =
         (run_buffer::take(drawn.len() * frame_len), Vec::with_capacity(payload_at));
@@ -50,7 +50,7 @@ pub(super) fn piece_frames<B: Backend>(
         let left = (drawn.len() - 1 - index) as u8;
         front.clear();
         Frame::Piece(PieceHead { left, ..head }, &[]).write(&mut front);
-        piece.coefficients.write(shape.pieces, bits, &mut front);
+        shape.format.write_coefficients(&piece.coefficients, shape.pieces, bits, &mut front);
         frame[..payload_at].copy_from_slice(&front);
         payloads[index] = &mut frame[payload_at..];
     }
