@@ -18,7 +18,12 @@ import subprocess
 import time
 import tomllib
 import urllib.request
+import zipfile
 from pathlib import Path
+
+import time_table
+import timed_run
+import timings
 
 FIRST_PORT = 7000
 CLOCK_PORT = 6999
@@ -97,6 +102,9 @@ class Machine:
     def data(self, node):
         return self.args.data / f"node-{node}"
 
+    def pids(self):
+        return [process.pid for process in self.processes.values()]
+
     def note(self, fact, at=None, **fields):
         append(self.records, record(fact, at or time.time(), **fields))
 
@@ -169,7 +177,7 @@ class Machine:
         self.traffic = traffic
 
     def save_traces(self):
-        """Copies each honest node's flight recorder, for `rhizome explain --from`."""
+        """Copies each honest node's flight recorder, for the table and for `rhizome explain --from`."""
         for node in (node for node in self.cpu_ms if "hostile" not in self.nodes[node]):
             api = tomllib.loads(self.config(node).read_text())["api"]
             try:
@@ -192,6 +200,8 @@ def play(args):
     plan = machine.plan
     if not machine.nodes:
         raise SystemExit(f"the plan has no node at {args.host}")
+    reader = args.reader or args.rhizome
+    timings.check_reader(reader)
     for directory in (args.out, args.data):
         directory.mkdir(parents=True, exist_ok=True)
     # A line a tick goes to both disks, unsynced. The safe one dates a power loss, and the other
@@ -214,16 +224,21 @@ def play(args):
     faults = collections.deque(f for f in faults if f[2] in machine.nodes and f[0] > time.time())
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    probe = timings.Probe(args.interface, first_block)
     recorder = machine.start_recorder()
     try:
         for node in machine.nodes:
             machine.start(node)
+        sleep_until(first_block - 1)
+        probe.choose_other([recorder.pid, *machine.pids()])
         sleep_until(max(first_block, time.time() + TICK_S))
+        probe.sample(machine.pids(), recorder.pid)
         machine.note_roles()
         machine.tally(count=False)
         next_tally = first_block + FIRST_TALLY_S
         while time.time() < first_block + plan["length"]:
             time.sleep(TICK_S - (time.time() - first_block) % TICK_S)
+            probe.sample(machine.pids(), recorder.pid)
             append(load, ",".join(map(str, [round(time.time() - first_block, 2), *machine_load()])))
             append(canary, "")
             while faults and faults[0][0] <= time.time():
@@ -234,8 +249,7 @@ def play(args):
         machine.tally()
         machine.note_roles()
         append(args.out / "overhead-ms", f"{process_usage(recorder.pid)[0] + time.process_time() * 1e3:.0f}")
-        if args.traces:
-            machine.save_traces()
+        machine.save_traces()
     finally:
         # The recorder reads every log once more before it ends, so the nodes must outlive it.
         recorder.terminate()
@@ -243,6 +257,38 @@ def play(args):
         for process in machine.processes.values():
             process.kill()
             process.wait()
+    timings.save(args.out, probe, plan, list(machine.nodes), reader)
+    for trace in [] if args.traces else args.out.glob("*.trace"):
+        trace.unlink()
+    if args.pack:
+        pack(args.out, args.pack)
+
+
+def pack(out, archive):
+    """Everything but the logs and traces, which are most of the bytes."""
+    files = [path for path in out.iterdir() if path.suffix not in (".log", ".trace")]
+    with zipfile.ZipFile(archive, "w", zipfile.ZIP_LZMA) as packed:
+        for path in files:
+            packed.write(path, path.name)
+
+
+def unpack(collected):
+    """Each archive becomes a directory beside it, unless it lies among the files that it was made of."""
+    for archive in list(collected.rglob("*.zip")):
+        if not archive.with_name("records.jsonl").exists():
+            with zipfile.ZipFile(archive) as packed:
+                packed.extractall(archive.with_suffix(""))
+
+
+def table(args):
+    """Print where the time went. Several runs are compared first."""
+    for collected in args.collected:
+        unpack(collected)
+    runs = [timed_run.Run(collected, INTERVAL_S * 1e3) for collected in args.collected]
+    if len(runs) > 1:
+        time_table.print_comparison(runs)
+    for run in runs:
+        time_table.print_table(run)
 
 
 def partition(args):
@@ -257,6 +303,7 @@ def partition(args):
 def sum_up(args):
     """Print whose records are missing, and how busy the machines were while blocks flowed."""
     plan = json.loads((args.dir / "plan.json").read_text())
+    unpack(args.collected)
     hosts = [node["host"] for node in plan["nodes"]]
     finished, on_the_clock, links = set(), {hosts[0]}, set()
     shares, drops = collections.defaultdict(list), 0
@@ -345,10 +392,11 @@ def main():
     parser.add_argument("--rhizome", default="rhizome", help="the binary")
     commands = parser.add_subparsers(required=True)
 
-    def command(function):
+    def command(function, has_layout=True):
         sub = commands.add_parser(function.__name__.replace("_", "-"), help=function.__doc__)
         sub.set_defaults(function=function)
-        sub.add_argument("dir", type=Path, help="the layout")
+        if has_layout:
+            sub.add_argument("dir", type=Path, help="the layout")
         return sub.add_argument
 
     option = command(lay_out)
@@ -373,12 +421,16 @@ def main():
     # Traces let `rhizome explain` say why a block was late. This is off because each node may have 32 MiB of them. Give
     # it when you look for such a cause. No gain was measured, and the flag has no journal entry.
     option("--traces", action="store_true", help="keep the nodes' traces too")
+    option("--reader", metavar="BINARY", help="reads the traces, if --rhizome is older than 0.6.0")
+    option("--pack", type=Path, metavar="ZIP", help="also pack all but the logs and traces into this file")
     option = command(partition)
     option("--cut-off", nargs="+", required=True, metavar="CONTINENT")
     option("--began", type=float, required=True, help="Unix time just before the first link was cut")
     option("--healed", type=float, required=True, help="and just after the last was mended")
     option = command(sum_up)
     option("collected", type=Path)
+    option = command(table, has_layout=False)
+    option("collected", type=Path, nargs="+", help="a directory for each run")
     args = parser.parse_args()
     args.function(args)
 

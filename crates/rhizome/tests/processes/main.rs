@@ -28,6 +28,8 @@ mod http;
 mod impostors;
 mod large;
 mod limits;
+#[cfg(feature = "lab")]
+mod machines;
 mod membership;
 mod messages;
 mod monitoring;

@@ -1,7 +1,7 @@
 //! A few node processes on loopback addresses of their own, and a plain HTTP client for them.
 
 #[path = "../../../rhizome-transport/tests/ports/mod.rs"]
-mod ports;
+pub mod ports;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};

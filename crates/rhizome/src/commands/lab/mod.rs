@@ -3,6 +3,7 @@
 
 mod check;
 mod devnet;
+mod events;
 mod peer;
 mod record;
 mod sim;
@@ -20,6 +21,7 @@ pub enum Command {
     Sim(sim::Args),
     Record(record::Args),
     Check(check::Args),
+    Events(events::Args),
     #[command(hide = true)]
     Tether(tether::Args),
     #[command(hide = true)]
@@ -32,6 +34,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Sim(args) => sim::run(args),
         Command::Record(args) => record::run(args),
         Command::Check(args) => check::run(args),
+        Command::Events(args) => events::run(args),
         Command::Tether(args) => tether::run(args),
         Command::Peer(args) => peer::run(args),
     }
