@@ -126,6 +126,22 @@ impl Coefficients {
         Ok((coefficients, rest))
     }
 
+    /// A bit for each value that is not zero.
+    #[inline(always)]
+    pub(crate) fn support(&self) -> u32 {
+        let mut support = 0;
+        for (piece, &value) in self.0.iter().enumerate() {
+            support |= u32::from(value != 0) << piece;
+        }
+        support
+    }
+
+    /// The sum of the values' magnitudes.
+    #[inline(always)]
+    pub(crate) fn norm(&self) -> u32 {
+        self.0.iter().map(|value| u32::from(value.unsigned_abs())).sum()
+    }
+
     #[inline]
     pub(crate) fn is_zero(&self) -> bool {
         self.0 == [0; GENERATION_PIECES]

@@ -76,6 +76,7 @@ mod row;
 mod source;
 mod sparse;
 mod verify;
+mod weights;
 
 pub use coefficients::Coefficients;
 pub use combination::Combination;

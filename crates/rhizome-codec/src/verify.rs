@@ -10,14 +10,12 @@ use rand::CryptoRng;
 use crate::field::Element;
 use crate::kernel::weighted_sum;
 use crate::row::PooledRow;
-use crate::{Coefficients, Commitments, GENERATION_PIECES, Generators, Piece, multiscalar};
+use crate::{
+    Coefficients, Commitments, GENERATION_PIECES, Generators, Piece, multiscalar, weights,
+};
 
-/// A batch with an invalid piece passes with probability at most 2^-40. A sender gets one try: it
-/// cannot test a forgery beforehand, and a failure proves it bad.
-const WEIGHT_BITS: u32 = 40;
-
-/// The most pieces in one equation, which keeps its unreduced sums in range.
-const EQUATION_PIECES: usize = 1 << 16;
+/// The most pieces in one equation, whose weights then add up to at most 2^61.
+const EQUATION_PIECES: usize = 1 << (61 - weights::SPARSE_PLACES);
 
 /// A sender's word that a piece belongs to the generation with these commitments.
 #[derive(Clone, Debug)]
@@ -122,11 +120,21 @@ fn all_hold(
         .all(|batch| Equation::new(generators, batch, rng).is_some_and(|equation| equation.holds()))
 }
 
-/// A random weighted sum of claims: `<payload, G> = Σ multiplier · commitment`.
+/// A random weighted sum of claims: `<payload, G> = Σ weight · Σ coefficient · commitment`.
 struct Equation<'a> {
     generators: &'a Generators,
     payload: Vec<Element>,
-    generations: Vec<(&'a Commitments, [i128; GENERATION_PIECES])>,
+    generations: Vec<Generation<'a>>,
+    /// For each claim, its place among the `generations`, its coefficients and its weight.
+    pieces: Vec<(usize, &'a Coefficients, i64)>,
+}
+
+/// What an equation has of one generation.
+struct Generation<'a> {
+    commitments: &'a Commitments,
+    /// Whether each piece is a term of its own, with a sparse weight. Otherwise the pieces have short
+    /// weights, and add up to one multiplier for each commitment.
+    is_by_piece: bool,
 }
 
 impl<'a> Equation<'a> {
@@ -136,30 +144,38 @@ impl<'a> Equation<'a> {
         batch: &Batch<'a>,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Option<Self> {
-        let mut generations: Vec<(&Commitments, [i128; GENERATION_PIECES])> = Vec::new();
-        let mut payloads = Vec::with_capacity(batch.len());
-        let mut width = 0;
+        // The commitments of each generation, how many pieces it has, and their norms' sum.
+        let mut sizes: Vec<(&Commitments, usize, usize)> = Vec::new();
+        let (mut drawn, mut width) = (Vec::with_capacity(batch.len()), 0);
         for (_, Claim { commitments, piece, .. }) in batch {
             if piece.0.pieces != commitments.len() || piece.0.payload.len() > generators.width() {
                 return None;
             }
-            // Never zero, so that the check of a single piece is exact.
-            let weight = (rng.next_u64() >> (64 - WEIGHT_BITS)) as i64 + 1;
-            payloads.push((weight, &*piece.0.payload));
             width = width.max(piece.0.payload.len());
-
-            let known = generations.iter().rposition(|(known, _)| ptr::eq(*known, *commitments));
+            let known = sizes.iter().rposition(|(known, ..)| ptr::eq(*known, *commitments));
             let generation = known.unwrap_or_else(|| {
-                generations.push((commitments, [0; GENERATION_PIECES]));
-                generations.len() - 1
+                sizes.push((commitments, 0, 0));
+                sizes.len() - 1
             });
-            for (sum, &value) in
-                generations[generation].1.iter_mut().zip(piece.coefficients().as_array())
-            {
-                *sum += i128::from(weight * i64::from(value));
-            }
+            let (_, pieces, terms) = &mut sizes[generation];
+            (*pieces, *terms) = (*pieces + 1, *terms + piece.coefficients().norm() as usize);
+            drawn.push((generation, piece, rng.next_u64()));
         }
-        Some(Self { generators, payload: weighted_sum(width, &payloads), generations })
+
+        let generations = Vec::from_iter(sizes.into_iter().map(|(commitments, pieces, terms)| {
+            let lanes = commitments.lanes.as_ref();
+            let is_by_piece = lanes.is_some_and(|lanes| lanes.are_cheaper_by_piece(pieces, terms));
+            Generation { commitments, is_by_piece }
+        }));
+        let (mut pieces, mut payloads) =
+            (Vec::with_capacity(batch.len()), Vec::with_capacity(batch.len()));
+        for (generation, piece, random) in drawn {
+            let is_by_piece = generations[generation].is_by_piece;
+            let weight = if is_by_piece { weights::sparse(random) } else { weights::short(random) };
+            pieces.push((generation, piece.coefficients(), weight));
+            payloads.push((weight, &*piece.0.payload));
+        }
+        Some(Self { generators, payload: weighted_sum(width, &payloads), generations, pieces })
     }
 
     fn holds(&self) -> bool {
@@ -168,21 +184,45 @@ impl<'a> Equation<'a> {
 
     /// Nothing under the portable kernel.
     fn holds_in_lanes(&self) -> Option<bool> {
-        let terms =
-            self.generations.iter().map(|(known, sums)| Some((known.lanes.as_ref()?, sums)));
-        self.generators
-            .lanes
-            .as_ref()?
-            .vartime_equals(&self.payload, &terms.collect::<Option<Vec<_>>>()?)
+        let multipliers = self.multipliers(|generation| !generation.is_by_piece);
+        let (mut terms, mut pieces) = (Vec::new(), Vec::with_capacity(self.pieces.len()));
+        for (generation, multipliers) in self.generations.iter().zip(&multipliers) {
+            if !generation.is_by_piece {
+                terms.push((generation.commitments.lanes.as_ref()?, multipliers));
+            }
+        }
+        for &(generation, coefficients, weight) in &self.pieces {
+            let Generation { commitments, is_by_piece } = self.generations[generation];
+            if is_by_piece {
+                pieces.push((commitments.lanes.as_ref()?, coefficients, weight));
+            }
+        }
+        self.generators.lanes.as_ref()?.vartime_equals(&self.payload, &terms, &pieces)
     }
 
     fn holds_by_dalek(&self) -> bool {
         let mut terms = Vec::new();
-        for (commitments, sums) in &self.generations {
-            let Some(points) = commitments.points() else { return false };
-            terms.extend(sums.iter().copied().zip(points));
+        for (generation, multipliers) in self.generations.iter().zip(self.multipliers(|_| true)) {
+            let Some(points) = generation.commitments.points() else { return false };
+            terms.extend(multipliers.into_iter().zip(points));
         }
         self.generators.commit(&self.payload) == multiscalar::vartime_sum(&terms)
+    }
+
+    /// For each generation, the multiplier of each commitment. They are zeros unless it is wanted.
+    fn multipliers(
+        &self,
+        is_wanted: impl Fn(&Generation<'_>) -> bool,
+    ) -> Vec<[i128; GENERATION_PIECES]> {
+        let mut all = vec![[0; GENERATION_PIECES]; self.generations.len()];
+        for &(generation, coefficients, weight) in &self.pieces {
+            if is_wanted(&self.generations[generation]) {
+                for (sum, &value) in all[generation].iter_mut().zip(coefficients.as_array()) {
+                    *sum += i128::from(weight) * i128::from(value);
+                }
+            }
+        }
+        all
     }
 }
 

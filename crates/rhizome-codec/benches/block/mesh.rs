@@ -1,22 +1,20 @@
 //! The operations of a relay in a running mesh, on the rows that arrive there, warm and cold.
 //!
-//! `WIDTH=44` sets the width of a piece, and `ROWS=decode` keeps the rows whose name has that word.
+//! A cold call follows a read of `EVICT=4` MiB, which empties a core's own caches. `WIDTH=45` is the
+//! width of a piece. To profile, keep some of the table with `ROWS=decode KERNEL=AVX2 ROUNDS=500`.
 
 use std::hint::black_box;
 use std::time::Instant;
 
-use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 use rhizome_codec::*;
 
 use crate::{Block, Outcome};
 
 const GENERATIONS: usize = 32;
-const ROUNDS: usize = 25;
 const LOSS: f64 = 0.3;
-/// Reading so much pushes everything else out of a core's own caches.
-const EVICTED_BYTES: usize = 4 << 20;
 
 type Values = [i16; GENERATION_PIECES];
 
@@ -36,15 +34,18 @@ impl Generation<'_> {
         Source::write_payloads(self.bytes, 32, self.width, &run, &mut [&mut payload]);
         Piece::parse(&[wire, payload].concat(), 32, self.width).expect("our own piece")
     }
+}
 
-    fn claims(&self, pieces: &[Piece]) -> impl Iterator<Item = Claim<'_>> {
-        let commitments = &self.commitments;
-        pieces.iter().map(move |piece| Claim { sender: 0, commitments, piece: piece.clone() })
-    }
+fn claims<'a>(pieces: &[Piece], commitments: &'a Commitments) -> Vec<Claim<'a>> {
+    Vec::from_iter(pieces.iter().map(|piece| Claim {
+        sender: 0,
+        commitments,
+        piece: piece.clone(),
+    }))
 }
 
 pub fn report(block: &Block, rng: &mut StdRng) -> Outcome {
-    let width = std::env::var("WIDTH").map_or(Ok(45), |width| width.parse())?;
+    let width = setting("WIDTH", 45);
     let trapdoor = Trapdoor::from_seed(&[1; 32], width);
     let generators = trapdoor.generators();
     let mut all = Vec::new();
@@ -62,6 +63,9 @@ pub fn report(block: &Block, rng: &mut StdRng) -> Outcome {
     let encoded = generators.to_bytes();
     row("parse generators", |_| (), |()| Generators::parse(&encoded));
     row("parse commitments", |g| g, |g| Commitments::parse(&all[g].encoded));
+    let single = |g: usize| claims(&[all[g].piece(&path(rng)[0])], &all[g].commitments);
+    let weights = &mut StdRng::seed_from_u64(2);
+    row("check one pair", single, |claims| checked(&generators, claims, weights));
     for (name, is_path, stairs) in [("path", true, 0), ("stairs", true, 1), ("dense", false, 0)] {
         let draw = |_| arrivals(is_path, stairs, rng);
         let rows = Vec::from_iter((0..GENERATIONS).map(draw));
@@ -70,17 +74,29 @@ pub fn report(block: &Block, rng: &mut StdRng) -> Outcome {
             .zip(&rows)
             .map(|(generation, rows)| Vec::from_iter(rows.iter().map(|row| generation.piece(row))));
         let pieces = Vec::from_iter(pieces);
-        for (touched, each) in
-            [(1, 0..1), (1, 0..16), (1, 16..32), (4, 0..5), (4, 0..12), (4, 20..32)]
-        {
-            let claims = |first: usize| {
+        // A generation is new to each call, so the calls pay for any tables that they build.
+        for (touched, runs) in [(1, 1), (1, 2), (4, 3), (4, 6)] {
+            let fresh = |first: usize| {
                 let touched = (first..first + touched).map(|g| g % GENERATIONS);
-                Vec::from_iter(touched.flat_map(|g| all[g].claims(&pieces[g][each.clone()])))
+                Vec::from_iter(touched.map(|g| (all[g].commitments.clone(), pieces[g].clone())))
             };
-            let name = format!("check {name}, pieces {each:?} of {touched}");
-            row(&name, claims, |claims| checked(&generators, claims, rng));
+            let check = |generations: Vec<(Commitments, Vec<Piece>)>| {
+                let (commitments, pieces): (Vec<_>, Vec<_>) = generations.into_iter().unzip();
+                let mut pieces = Vec::from_iter(pieces.into_iter().map(Vec::into_iter));
+                for index in 0..runs {
+                    let (count, mut claims) =
+                        (Part { index, count: runs }.of(32).len(), Vec::new());
+                    for (commitments, pieces) in commitments.iter().zip(&mut pieces) {
+                        let claim = |piece| Claim { sender: 0, commitments, piece };
+                        claims.extend(pieces.take(count).map(claim));
+                    }
+                    checked(&generators, claims, rng);
+                }
+            };
+            row(&format!("check {name}, {touched} generations in {runs} checks"), fresh, check);
         }
-        let hold = |g: usize| checked(&generators, all[g].claims(&pieces[g]).collect(), rng);
+        let hold =
+            |g: usize| checked(&generators, claims(&pieces[g], &all[g].commitments.clone()), rng);
         let held = Vec::from_iter((0..GENERATIONS).map(hold));
         for (generation, held) in all.iter().zip(&held) {
             assert_eq!(decode(held, generation.bytes.len())?, generation.bytes);
@@ -164,8 +180,15 @@ fn checked(
     verify(generators, claims, rng).into_iter().map(valid).collect()
 }
 
+fn setting(name: &str, usual: usize) -> usize {
+    std::env::var(name).map_or(usual, |value| value.parse().expect("a setting is a number"))
+}
+
 fn kernels() -> impl Iterator<Item = Kernel> {
-    Kernel::available().skip(1)
+    let only = std::env::var("KERNEL").ok();
+    Kernel::available()
+        .skip(1)
+        .filter(move |kernel| only.as_ref().is_none_or(|only| only == kernel.name()))
 }
 
 /// Prints the time of `work`: its best on each generation's `input`, and the mean of those.
@@ -173,10 +196,10 @@ fn row<I, T>(name: &str, mut input: impl FnMut(usize) -> I, mut work: impl FnMut
     if std::env::var("ROWS").is_ok_and(|word| !name.contains(&word)) {
         return;
     }
-    let other = vec![1_u8; EVICTED_BYTES];
+    let other = vec![1_u8; setting("EVICT", 4) << 20];
     let cases = kernels().flat_map(|kernel| [(kernel, &[][..]), (kernel, &other)]);
     let mut cases = Vec::from_iter(cases.map(|case| (case, [f64::MAX; GENERATIONS])));
-    for _ in 0..ROUNDS {
+    for _ in 0..setting("ROUNDS", 25) {
         for ((kernel, evicted), best) in &mut cases {
             kernel.select();
             for (generation, best) in best.iter_mut().enumerate() {

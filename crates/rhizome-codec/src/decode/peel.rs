@@ -126,11 +126,7 @@ impl<'a> Peeling<'a> {
         let (mut keys, mut heaviest) = ([u32::MAX; GENERATION_PIECES], 0);
         let mut unknown = first_bits(self.rows.len());
         for (row, coefficients) in self.rows.iter().enumerate() {
-            let (mut support, mut weight) = (0, 0);
-            for (piece, value) in coefficients.as_array().iter().enumerate() {
-                support |= u32::from(*value != 0) << piece;
-                weight += u32::from(value.unsigned_abs());
-            }
+            let (support, weight) = (coefficients.support(), coefficients.norm());
             (self.supports[row], heaviest) = (support & unknown, heaviest.max(weight));
             if weight <= MAX_STEP_WEIGHT {
                 let count = self.supports[row].count_ones();

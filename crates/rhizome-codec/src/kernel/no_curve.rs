@@ -3,7 +3,7 @@
 use curve25519_dalek::Scalar;
 
 use crate::field::Element;
-use crate::{GENERATION_PIECES, POINT_BYTES};
+use crate::{Coefficients, GENERATION_PIECES, POINT_BYTES};
 
 pub(crate) enum Points {}
 
@@ -20,6 +20,10 @@ impl Commitments {
     pub(crate) fn new(points: &Points) -> Option<Self> {
         match *points {}
     }
+
+    pub(crate) fn are_cheaper_by_piece(&self, _: usize, _: usize) -> bool {
+        match *self {}
+    }
 }
 
 pub(crate) enum Generators {}
@@ -33,6 +37,7 @@ impl Generators {
         &self,
         _: &[Element],
         _: &[(&Commitments, &[i128; GENERATION_PIECES])],
+        _: &[(&Commitments, &Coefficients, i64)],
     ) -> Option<bool> {
         match *self {}
     }

@@ -221,29 +221,14 @@ impl Triple {
     /// Lanes that `V` does not have are zero.
     #[inline(always)]
     pub(super) fn split<V: Lanes>(coordinates: [Coordinate<V>; 3]) -> [Self; MAX_LANES] {
-        let (mut limbs, mut lanes) = ([V::splat(0); 16], [Self::small(0, 0, 0); MAX_LANES]);
+        let mut limbs = [V::splat(0); 16];
         unroll!(i in [0, 1, 2] { limbs[5 * i..][..5].copy_from_slice(&coordinates[i].0) });
-        for (part, square) in limbs.chunks_exact_mut(V::COUNT).enumerate() {
-            V::transpose(square);
-            for (row, lane) in square.iter().zip(&mut lanes) {
-                row.store(&mut lane.0[part * V::COUNT..]);
-            }
-        }
-        lanes
+        split_lanes(limbs).map(Self)
     }
 
     #[inline(always)]
     pub(super) fn join<'a, V: Lanes>(lane: impl Fn(usize) -> &'a Self) -> [Coordinate<V>; 3] {
-        let mut limbs = [V::splat(0); 16];
-        unroll!(row in [0, 1, 2, 3, 4, 5, 6, 7] { if row < V::COUNT {
-            let words = &lane(row).0;
-            for part in (0..16).step_by(V::COUNT) {
-                limbs[part + row] = V::load(&words[part..]);
-            }
-        } });
-        unroll!(part in [0, 4, 8, 12] { if part.is_multiple_of(V::COUNT) {
-            V::transpose(&mut limbs[part..]);
-        } });
+        let limbs = join_lanes(|row| &lane(row).0);
         let limbs = limbs.as_chunks().0;
         [Coordinate(limbs[0]), Coordinate(limbs[1]), Coordinate(limbs[2])]
     }
@@ -262,6 +247,56 @@ impl Triple {
     pub(super) fn prefetch(&self) {
         crate::kernel::prefetch(&self.0);
     }
+}
+
+/// One lane of one coordinate, in a cache line.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+pub(super) struct Single([u64; 8]);
+
+impl Single {
+    pub(super) const ONE: Self = Self([1, 0, 0, 0, 0, 0, 0, 0]);
+
+    /// Lanes that `V` does not have are zero.
+    #[inline(always)]
+    pub(super) fn split<V: Lanes>(coordinate: Coordinate<V>) -> [Self; MAX_LANES] {
+        let mut limbs = [V::splat(0); 8];
+        limbs[..5].copy_from_slice(&coordinate.0);
+        split_lanes(limbs).map(Self)
+    }
+
+    #[inline(always)]
+    pub(super) fn join<V: Lanes>(lanes: &[&Self; MAX_LANES]) -> Coordinate<V> {
+        Coordinate(join_lanes(|lane| &lanes[lane].0).as_chunks().0[0])
+    }
+}
+
+/// The `N` words of each lane. Lanes that `V` does not have are zero.
+#[inline(always)]
+fn split_lanes<V: Lanes, const N: usize>(mut words: [V; N]) -> [[u64; N]; MAX_LANES] {
+    let mut lanes = [[0; N]; MAX_LANES];
+    for (part, square) in words.chunks_exact_mut(V::COUNT).enumerate() {
+        V::transpose(square);
+        for (row, lane) in square.iter().zip(&mut lanes) {
+            row.store(&mut lane[part * V::COUNT..]);
+        }
+    }
+    lanes
+}
+
+#[inline(always)]
+fn join_lanes<'a, V: Lanes, const N: usize>(lane: impl Fn(usize) -> &'a [u64; N]) -> [V; N] {
+    let mut words = [V::splat(0); N];
+    unroll!(row in [0, 1, 2, 3, 4, 5, 6, 7] { if row < V::COUNT {
+        let lane = lane(row);
+        for part in (0..N).step_by(V::COUNT) {
+            words[part + row] = V::load(&lane[part..]);
+        }
+    } });
+    unroll!(part in [0, 4, 8, 12] { if part < N && part.is_multiple_of(V::COUNT) {
+        V::transpose(&mut words[part..]);
+    } });
+    words
 }
 
 #[inline(always)]

@@ -3,7 +3,7 @@
 //! The formulas are those of Hisil, Wong, Carter and Dawson, "Twisted Edwards Curves Revisited". They
 //! are complete on this curve: no pair of points is a special case.
 
-use super::coordinate::{Coordinate, Triple, Wide};
+use super::coordinate::{Coordinate, Single, Triple, Wide};
 use super::lanes::{Lanes, MAX_LANES, Mask};
 use crate::POINT_BYTES;
 
@@ -21,6 +21,13 @@ const TWICE_D: [u64; 5] = [
     0x3_cf44_c003_8052,
     0x6_738c_c740_7977,
     0x2_406d_9dc5_6dff,
+];
+const INVERSE_OF_D: [u64; 5] = [
+    0xf276_cdc9_f843,
+    0x3_084f_2a85_c4bc,
+    0x6_e73d_982d_775a,
+    0x7_2195_8b10_8a66,
+    0x4_0907_ed21_4d5c,
 ];
 pub(super) const ROOT_OF_MINUS_ONE: [u64; 5] = [
     0x6_1b27_4a0e_a0b0,
@@ -121,6 +128,9 @@ pub(super) struct Point<V> {
 /// A point made ready to be added: y + x, y − x and 2 d t. Its z is kept apart, as it is often one.
 pub(super) type Addend<V> = [Coordinate<V>; 3];
 
+/// The identity as an [`Addend`].
+pub(super) static NO_ADDEND: Triple = Triple::small(1, 1, 0);
+
 impl<V: Lanes> Point<V> {
     #[inline(always)]
     fn new([x, y, z, t]: [Coordinate<V>; 4]) -> Self {
@@ -133,9 +143,20 @@ impl<V: Lanes> Point<V> {
         [self.x.carry(), self.y.carry(), self.z, self.t]
     }
 
-    /// The point in each lane, if z is one.
-    pub(super) fn scatter(&self) -> [Affine; MAX_LANES] {
-        compiled_for!(V, Triple::split([self.x.carry(), self.y.carry(), self.t]).map(Affine))
+    /// The point in each lane as an addend, and its z.
+    pub(super) fn scatter_addends(&self) -> ([Triple; MAX_LANES], [Single; MAX_LANES]) {
+        compiled_for!(V, (Triple::split(self.addend()), Single::split(self.z)))
+    }
+
+    /// The points that these addends, whose z is one, were made from.
+    pub(super) fn from_addends<'a>(lane: impl Fn(usize) -> &'a Triple) -> Self {
+        compiled_for!(V, {
+            // All four coordinates come out doubled.
+            let [sum, difference, t] = Triple::join(&lane);
+            let (z, t) =
+                (Coordinate::constant([2, 0, 0, 0, 0]), t.mul(Coordinate::constant(INVERSE_OF_D)));
+            Self::new([sum.sub(difference), sum.add(difference), z, t])
+        })
     }
 
     pub(super) fn identity() -> Self {
@@ -156,6 +177,20 @@ impl<V: Lanes> Point<V> {
         })
     }
 
+    /// Adds a point at rest to each lane, or subtracts it in the `minus` lanes. No `zs` means ones.
+    /// This is the check's one copy of the addition, so that its loop fits the cache of decoded instructions.
+    pub(super) fn add_each(
+        &mut self,
+        addends: &[&Triple; MAX_LANES],
+        zs: Option<&[&Single; MAX_LANES]>,
+        minus: Mask,
+    ) {
+        compiled_for!(V, {
+            let z = if let Some(zs) = zs { self.z.mul(Single::join(zs)) } else { self.z };
+            *self = self.add_scaled(&Triple::join(|lane| addends[lane]), z, minus);
+        })
+    }
+
     pub(super) fn add(&self, other: &Self) -> Self {
         compiled_for!(V, self.add_signed(&other.addend(), Some(&other.z), 0))
     }
@@ -172,12 +207,18 @@ impl<V: Lanes> Point<V> {
         z: Option<&Coordinate<V>>,
         minus: Mask,
     ) -> Self {
+        self.add_scaled(addend, if let Some(&z) = z { self.z.mul(z) } else { self.z }, minus)
+    }
+
+    /// Takes the product of the two points' `z`.
+    #[inline(always)]
+    fn add_scaled(&self, addend: &Addend<V>, z: Coordinate<V>, minus: Mask) -> Self {
         // Negating a point exchanges y + x with y − x, and through t it exchanges f with g.
         let &[sum, difference, t] = addend;
         let a = self.y.sub(self.x).wide_mul(difference.replace(minus, sum));
         let b = self.y.add(self.x).wide_mul(sum.replace(minus, difference));
         let (e, h) = (b.sub(a), b.add(a));
-        let d = if let Some(&z) = z { self.z.mul(z) } else { self.z }.twice();
+        let d = z.twice();
         let c = self.t.wide_mul(t);
         let (f, g) = (d.sub(c), d.add(c));
         let (f, g) = (f.replace(minus, g), g.replace(minus, f));

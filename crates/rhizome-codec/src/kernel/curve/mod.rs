@@ -43,12 +43,16 @@ mod avx2;
 #[forbid(unsafe_code)]
 mod base;
 #[forbid(unsafe_code)]
+mod combs;
+#[forbid(unsafe_code)]
 mod coordinate;
 #[forbid(unsafe_code)]
 mod edwards;
 mod ifma;
 #[forbid(unsafe_code)]
 mod lanes;
+#[forbid(unsafe_code)]
+mod pieces;
 #[forbid(unsafe_code)]
 mod sums;
 #[cfg(test)]
@@ -60,9 +64,12 @@ use curve25519_dalek::Scalar;
 
 use super::{Instructions, Kernel};
 use crate::field::Element;
-use crate::{GENERATION_PIECES, POINT_BYTES};
-use edwards::Affine;
-use sums::{CommitmentCombs, GeneratorCombs};
+use crate::weights::SPARSE_DIGITS;
+use crate::{Coefficients, GENERATION_PIECES, POINT_BYTES};
+use combs::{COMMITMENT_TEETH, CommitmentCombs, GeneratorCombs};
+use coordinate::Triple;
+use edwards::{Affine, Point};
+use lanes::Lanes;
 
 /// Decoded ristretto255 points.
 pub(crate) struct Points(Vec<Affine>);
@@ -74,14 +81,37 @@ impl Points {
     }
 }
 
-/// Tables of the sums of a generation's commitments, 256 bytes for each.
+/// A generation's commitments, ready to be added: 128 bytes for each, and 256 more once a check has
+/// needed their combs.
 #[derive(Clone)]
-pub(crate) struct Commitments(CommitmentCombs);
+pub(crate) struct Commitments {
+    addends: Vec<Triple>,
+    combs: OnceLock<CommitmentCombs>,
+}
 
 impl Commitments {
     /// Nothing if this thread uses the portable kernel.
-    pub(crate) fn new(points: &Points) -> Option<Self> {
-        with_lanes!(V => Self(CommitmentCombs::new::<V>(&points.0)))
+    pub(crate) fn new(Points(points): &Points) -> Option<Self> {
+        let mut addends = Vec::with_capacity(points.len());
+        with_lanes!(V => for points in points.chunks(V::COUNT) {
+            let lanes = Point::<V>::gather(|lane| points.get(lane)).scatter_addends().0;
+            addends.extend(&lanes[..points.len()]);
+        })?;
+        Some(Self { addends, combs: OnceLock::new() })
+    }
+
+    /// Whether so many `pieces`, whose coefficients' magnitudes add up to `terms`, take fewer
+    /// additions one by one than through one multiplier for each commitment.
+    pub(crate) fn are_cheaper_by_piece(&self, pieces: usize, terms: usize) -> bool {
+        // A comb takes an addition for each bit of its multipliers, and about 32 to build. A check
+        // pays half of that, since later checks use the comb too.
+        let each_comb = 44 + if self.combs.get().is_some() { 0 } else { 16 };
+        let combs = self.addends.len().div_ceil(COMMITMENT_TEETH);
+        terms + pieces * (SPARSE_DIGITS as usize + 1) <= combs * each_comb
+    }
+
+    fn combs<V: Lanes>(&self) -> &CommitmentCombs {
+        self.combs.get_or_init(|| CommitmentCombs::new::<V>(&self.addends))
     }
 }
 
@@ -94,15 +124,20 @@ impl Generators {
         with_lanes!(V => Self(GeneratorCombs::new::<V>(&points.0)))
     }
 
-    /// Whether `<row, G> = Σ multiplier · point`, for a row no wider than the generators and
-    /// multipliers within ±2^95. Nothing if this thread uses the portable kernel.
+    /// Whether `<row, G> = Σ multiplier · point + Σ weight · Σ coefficient · point`, for a row no wider
+    /// than the generators, multipliers within ±2^95 and weights within ±2^62. Nothing if this thread uses the portable kernel.
     pub(crate) fn vartime_equals(
         &self,
         row: &[Element],
         terms: &[(&Commitments, &[i128; GENERATION_PIECES])],
+        pieces: &[(&Commitments, &Coefficients, i64)],
     ) -> Option<bool> {
-        let terms: Vec<_> = terms.iter().map(|(points, by)| (&points.0, &by[..])).collect();
-        with_lanes!(V => sums::are_equal::<V>(&self.0, row, &terms))
+        let pieces = pieces.iter().map(|&(points, row, weight)| (row, &points.addends[..], weight));
+        let pieces = Vec::from_iter(pieces);
+        with_lanes!(V => {
+            let terms = terms.iter().map(|(points, by)| (points.combs::<V>(), &by[..]));
+            sums::are_equal::<V>(&self.0, row, &Vec::from_iter(terms), &pieces)
+        })
     }
 }
 

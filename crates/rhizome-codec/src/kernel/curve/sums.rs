@@ -1,220 +1,98 @@
-//! The two sides of the check, as one sum of table entries. Each lane adds up its own share of the
-//! entries, and the lanes meet only at the end.
-//!
-//! Both sides use Hamburg's signed comb. A comb has a few points as *teeth*, and holds their sums
-//! with every choice of signs. Each tooth's multiplier is written as `Σ ± 2^i`, so that one entry
-//! stands for one *column* `i` of all the teeth.
+//! The two sides of the check, as one sum of [`combs`](super::combs)' entries and
+//! [`pieces`](super::pieces)' points. Each lane adds up its own share of them, and the lanes meet
+//! only at the end.
 
 use std::cmp::Reverse;
 
-use super::coordinate::Triple;
-use super::edwards::{Affine, Point, normalise};
+use super::combs::{CommitmentCombs, GeneratorCombs};
+use super::coordinate::{Single, Triple};
+use super::edwards::{NO_ADDEND, Point};
 use super::lanes::{Lanes, MAX_LANES};
-use crate::field::{Element, ORDER};
+use super::pieces::{PiecePoints, Weighted};
+use crate::field::Element;
 
-/// A generator's scalar is cut into five words, each with a tooth. The words are about as long as the
-/// commitments' multipliers, whose doublings they share.
-const WORD_BITS: usize = 51;
-const WORDS: usize = 5;
-/// One more tooth doubles a table, and the time to build it for a new producer.
-const MAX_TEETH: usize = 10;
-/// A commitment's multiplier is short, so each tooth is another commitment. A generation's combs
-/// serve about three checks, which do not pay for larger ones.
-const COMMITMENT_TEETH: usize = 4;
-
-/// The identity, made ready to be added.
-const NO_ENTRY: Triple = Triple::small(1, 1, 0);
-
-/// Combs of one size, one after another. An entry is `Σ ± tooth`, with the signs in the bits of its
-/// index. The last sign is always plus: the other sums are these entries negated.
-#[derive(Clone)]
-struct Combs {
-    teeth: usize,
-    entries: Vec<Triple>,
-}
-
-impl Combs {
-    /// Gives each comb so many `teeth` of the points, and the last one the identity where they end.
-    fn new<V: Lanes>(points: &[Affine], teeth: usize) -> Self {
-        let (count, len) = (points.len().div_ceil(teeth), 1 << (teeth - 1));
-        let mut sums = Vec::with_capacity(count.div_ceil(V::COUNT) * len);
-        for points in points.chunks(V::COUNT * teeth) {
-            let tooth = |t| Point::<V>::gather(|lane| points.get(lane * teeth + t));
-            let (lower, first) = ((0..teeth - 1).map(tooth), sums.len());
-            sums.push(lower.clone().fold(tooth(teeth - 1), |sum, tooth| sum.sub(&tooth)));
-            for minus_to_plus in lower.map(Point::doubled) {
-                (first..sums.len()).for_each(|at| sums.push(sums[at].add(&minus_to_plus)));
-            }
-        }
-        normalise(&mut sums);
-        let mut entries = vec![NO_ENTRY; count * len];
-        for (entries, sums) in entries.chunks_mut(V::COUNT * len).zip(sums.chunks(len)) {
-            for (index, sum) in sums.iter().enumerate() {
-                let lanes = compiled_for!(V, Triple::split(sum.addend()));
-                entries.chunks_mut(len).zip(&lanes).for_each(|(comb, lane)| comb[index] = *lane);
-            }
-        }
-        Self { teeth, entries }
-    }
-
-    fn iter(&self) -> impl Iterator<Item = &[Triple]> {
-        self.entries.chunks_exact(1 << (self.teeth - 1))
-    }
-}
-
-/// The teeth are `2^(51 w) · 2 G` for each word `w` of each generator `G`, in that order.
-pub(super) struct GeneratorCombs(Combs);
-
-impl GeneratorCombs {
-    pub(super) fn new<V: Lanes>(points: &[Affine]) -> Self {
-        let mut shifted = Vec::new();
-        for points in points.chunks(V::COUNT) {
-            let mut point = Point::<V>::gather(|lane| points.get(lane)).doubled();
-            shifted.push(point);
-            for _ in 1..WORDS {
-                (0..WORD_BITS).for_each(|_| point.double());
-                shifted.push(point);
-            }
-        }
-        normalise(&mut shifted);
-        let shifted = Vec::from_iter(shifted.iter().map(Point::scatter));
-        let tooth = |at: usize| {
-            let (generator, word) = (at / WORDS, at % WORDS);
-            shifted[generator / V::COUNT * WORDS + word][generator % V::COUNT]
-        };
-        let teeth = Vec::from_iter((0..points.len() * WORDS).map(tooth));
-        // The fewest whole vectors of combs, and then the smallest combs that fill them.
-        let combs = teeth.len().div_ceil(MAX_TEETH).next_multiple_of(MAX_LANES);
-        Self(Combs::new::<V>(&teeth, teeth.len().div_ceil(combs)))
-    }
-}
-
-#[derive(Clone)]
-pub(super) struct CommitmentCombs(Combs);
-
-impl CommitmentCombs {
-    pub(super) fn new<V: Lanes>(points: &[Affine]) -> Self {
-        Self(Combs::new::<V>(points, COMMITMENT_TEETH))
-    }
-}
-
-/// Whether `<row, G> = Σ multiplier · commitment`. It tests twice that equation.
+/// Whether `<row, G> = Σ multiplier · commitment + Σ weight · piece`. It tests twice that equation.
 pub(super) fn are_equal<V: Lanes>(
-    GeneratorCombs(generators): &GeneratorCombs,
+    generators: &GeneratorCombs,
     row: &[Element],
     generations: &[(&CommitmentCombs, &[i128])],
+    pieces: &[Weighted<'_>],
 ) -> bool {
     let mut terms = Vec::with_capacity(row.len() + generations.len() * MAX_LANES);
     // The columns of a commitment add up to one more than its doubled multiplier, and these take that off.
     let mut corrections = Vec::with_capacity(generations.len() * MAX_LANES);
     compiled_for!(V, {
-        // A generator's teeth may lie in two combs, and only all five together can stand for zero.
-        // So the row is padded until it ends where a comb does, or the combs end.
-        let padding = std::iter::repeat(&[0; 4]);
-        let scalars = row.iter().chain(padding).take(row.len().next_multiple_of(generators.teeth));
-        let words = Vec::from_iter(scalars.map(|&scalar| signs_of(scalar)));
-        for (comb, teeth) in generators.iter().zip(words.as_flattened().chunks(generators.teeth)) {
-            terms.push(Term::new(comb, teeth, WORD_BITS));
-        }
-        for (CommitmentCombs(combs), multipliers) in generations {
-            for (comb, multipliers) in combs.iter().zip(multipliers.as_chunks().0) {
-                terms.push(Term::of_commitments(comb, multipliers));
-                corrections.extend(comb.last());
-            }
+        generators.push_terms(row, &mut terms);
+        for (combs, multipliers) in generations {
+            combs.push_terms(multipliers, &mut terms, &mut corrections);
         }
     });
     let mut longest_first: Vec<_> = terms.iter().collect();
     longest_first.sort_unstable_by_key(|term| Reverse(term.columns));
+    let pieces = PiecePoints::new::<V>(pieces);
 
-    let mut sum = Point::<V>::identity();
-    for column in (0..longest_first.first().map_or(0, |term| term.columns)).rev() {
-        let begun = &longest_first[..longest_first.partition_point(|term| term.columns > column)];
-        sum.double();
-        add_entries(&mut sum, begun, |term| {
+    let mut sum = Sum::<V>::new();
+    let columns = longest_first.first().map_or(0, |term| term.columns).max(pieces.places() + 1);
+    for column in (0..columns).rev() {
+        for term in longest_first.iter().take_while(|term| term.columns > column) {
             // Between two checks a node pushes much of the combs out of the cache.
             term.entry(column.saturating_sub(1)).0.prefetch();
-            term.entry(column)
-        });
-    }
-    add_entries(&mut sum, &corrections, |&entry| (entry, true));
-    sum.lanes_cancel()
-}
-
-fn add_entries<'a, V: Lanes, T>(
-    sum: &mut Point<V>,
-    terms: &[T],
-    entry: impl Fn(&T) -> (&'a Triple, bool),
-) {
-    compiled_for!(V, {
-        for terms in terms.chunks(V::COUNT) {
-            let (mut entries, mut minus) = ([&NO_ENTRY; MAX_LANES], 0);
-            for (lane, term) in terms.iter().enumerate() {
-                let (entry, is_negated) = entry(term);
-                (entries[lane], minus) = (entry, minus | u8::from(is_negated) << lane);
-            }
-            *sum = sum.add_signed(&Triple::join(|lane| entries[lane]), None, minus);
+            let (entry, is_negated) = term.entry(column);
+            sum.push(entry, &Single::ONE, is_negated);
         }
-    })
-}
-
-/// The words of `k`, written as `Σ ± 2^i` over 255 places. A one is a plus, and the bits above a
-/// word's 51 mean nothing.
-#[inline(always)]
-fn signs_of(mut k: Element) -> [u128; WORDS] {
-    // Only odd numbers have this form, and adding ℓ does not change the element.
-    let (is_even, mut carry) = (!k[0] & 1, false);
-    for (word, order) in k.iter_mut().zip(ORDER) {
-        (*word, carry) = word.carrying_add(order * is_even, carry);
-    }
-    // The signs are the bits of (k − 1) / 2 + 2^254.
-    let [a, b, c, d] = k;
-    [a >> 1, a >> 52 | b << 12, b >> 39 | c << 25, c >> 26 | d << 38, d >> 13 | 1 << 50]
-        .map(u128::from)
-}
-
-/// A comb and the multipliers of its teeth.
-struct Term<'a> {
-    comb: &'a [Triple],
-    columns: usize,
-    /// For each column, twice the index of its entry, plus one if the entry is to be negated.
-    /// Column `64 h + 16 q + n` has quarter `q` of `picks[h][n]`.
-    picks: [[u64; 16]; 2],
-}
-
-impl<'a> Term<'a> {
-    /// `Σ (1 − 2 m) · C`, for multipliers `m` within ±2^95. In `n` columns, the signs of `1 − 2 m`
-    /// are the bits of `2^(n − 1) − m`.
-    #[inline(always)]
-    fn of_commitments(comb: &'a [Triple], multipliers: &[i128; COMMITMENT_TEETH]) -> Self {
-        let magnitudes = multipliers.iter().fold(0, |all, m| all | m.unsigned_abs());
-        let bits = (u128::BITS - magnitudes.leading_zeros()) as usize;
-        Self::new(comb, &multipliers.map(|m| ((1 << bits) - m) as u128), bits + 1)
-    }
-
-    /// Gathers the bits of the teeth by column.
-    #[inline(always)]
-    fn new(comb: &'a [Triple], teeth: &[u128], columns: usize) -> Self {
-        let mut picks = [[0; 16]; 2];
-        // The compiler vectorises a loop over unknown shifts, but not one over constants.
-        let shifts =
-            std::hint::black_box(&[0_u64, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15]);
-        let (lower, last) = (&teeth[..teeth.len() - 1], teeth[teeth.len() - 1]);
-        for (half, picks) in picks[..columns.div_ceil(64)].iter_mut().enumerate() {
-            // Where the last sign is minus, the entry with all the opposite signs is negated.
-            for bits in lower.iter().rev().map(|tooth| tooth ^ !last).chain([!last]) {
-                let bits = (bits >> (64 * half)) as u64;
-                for (pick, shift) in picks.iter_mut().zip(shifts) {
-                    *pick = *pick << 1 | bits >> shift & 0x0001_0001_0001_0001;
-                }
-            }
+        // A piece counts −2 times its weight.
+        for &digit in column.checked_sub(1).map_or(&[][..], |place| pieces.digits(place)) {
+            let (addend, z, is_negative) = pieces.point(digit);
+            sum.has_z = true;
+            sum.push(addend, z, !is_negative);
         }
-        Self { comb, columns, picks }
+        if column > 0 {
+            sum.flush();
+            sum.point.double();
+        }
+    }
+    corrections.into_iter().for_each(|entry| sum.push(entry, &Single::ONE, true));
+    sum.flush();
+    sum.point.lanes_cancel()
+}
+
+/// A sum in each lane, and the addends that wait until there is one for every lane.
+struct Sum<'a, V> {
+    point: Point<V>,
+    waiting: usize,
+    addends: [&'a Triple; MAX_LANES],
+    zs: [&'a Single; MAX_LANES],
+    /// Whether any z may be other than one, which costs a product.
+    has_z: bool,
+    minus: u8,
+}
+
+impl<'a, V: Lanes> Sum<'a, V> {
+    fn new() -> Self {
+        let (addends, zs) = ([&NO_ADDEND; MAX_LANES], [&Single::ONE; MAX_LANES]);
+        Self { point: Point::identity(), waiting: 0, addends, zs, has_z: false, minus: 0 }
     }
 
-    /// The entry of a column, and whether it is to be negated.
     #[inline(always)]
-    fn entry(&self, column: usize) -> (&'a Triple, bool) {
-        let pick = usize::from((self.picks[column / 64][column % 16] >> (column & 48)) as u16);
-        (&self.comb[pick / 2], pick % 2 == 1)
+    fn push(&mut self, addend: &'a Triple, z: &'a Single, is_negated: bool) {
+        let lane = self.waiting % MAX_LANES;
+        (self.addends[lane], self.zs[lane]) = (addend, z);
+        self.minus |= u8::from(is_negated) << lane;
+        self.waiting += 1;
+        if self.waiting == V::COUNT {
+            self.flush();
+        }
+    }
+
+    #[inline(always)]
+    fn flush(&mut self) {
+        if self.waiting == 0 {
+            return;
+        }
+        for lane in self.waiting..V::COUNT {
+            (self.addends[lane], self.zs[lane]) = (&NO_ADDEND, &Single::ONE);
+        }
+        self.point.add_each(&self.addends, self.has_z.then_some(&self.zs), self.minus);
+        (self.waiting, self.has_z, self.minus) = (0, false, 0);
     }
 }

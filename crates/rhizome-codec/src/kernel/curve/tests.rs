@@ -191,7 +191,7 @@ fn the_fixed_side_matches_dalek_at_any_width() {
                 let sum: RistrettoPoint = scalars.iter().zip(&points).map(|(s, p)| s * p).sum();
                 for (claimed, holds) in [(sum, true), (sum + BASE, false), (-sum, sum == -sum)] {
                     let terms = [(&sums_of(&decoded(&[claimed])), &[1; GENERATION_PIECES])];
-                    assert_eq!(generators.vartime_equals(&row, &terms), Some(holds));
+                    assert_eq!(generators.vartime_equals(&row, &terms, &[]), Some(holds));
                 }
             }
         }
@@ -215,8 +215,45 @@ fn the_short_side_matches_dalek_at_any_length() {
             let terms: Vec<_> = generations.iter().map(|(points, by)| (points, by)).collect();
             let generators = tables(&decoded(&[sum, BASE]));
             let one = field::from_integer(1);
-            assert_eq!(generators.vartime_equals(&[one], &terms), Some(true), "{bits} bits");
-            assert_eq!(generators.vartime_equals(&[one, one], &terms), Some(false), "{bits} bits");
+            assert_eq!(generators.vartime_equals(&[one], &terms, &[]), Some(true), "{bits} bits");
+            assert_eq!(
+                generators.vartime_equals(&[one, one], &terms, &[]),
+                Some(false),
+                "{bits} bits"
+            );
+        }
+    });
+}
+
+#[test]
+fn pieces_one_by_one_match_dalek_beside_any_other_terms() {
+    with_each_kernel(|rng| {
+        for count in 0..60 {
+            let generations = [(); 3].map(|()| awkward_points(rng.random_range(1..=32), rng));
+            let lanes = generations.each_ref().map(|points| sums_of(&decoded(points)));
+            let by = [(); GENERATION_PIECES].map(|()| i128::from(rng.random::<i64>() >> count));
+            let terms = &[(&lanes[0], &by)][..count % 2];
+            let products = by.iter().zip(&generations[0]).map(|(&by, point)| times(by, point));
+            let mut sum: RistrettoPoint = products.filter(|_| !terms.is_empty()).sum();
+            let mut pieces = Vec::new();
+            for _ in 0..count {
+                let (generation, mut values) = (rng.random_range(0..3), [0; GENERATION_PIECES]);
+                let points = &generations[generation];
+                for _ in 0..rng.random_range(0..30) >> rng.random_range(0..4) {
+                    values[rng.random_range(0..points.len())] += rng.random_range(-2..=2);
+                }
+                let (sparse, any) =
+                    (crate::weights::sparse(rng.random()), rng.random::<i64>() >> 2);
+                let weight = [sparse, sparse, any, 0, 1, -1 << 62][rng.random_range(0..6)];
+                let own =
+                    values.iter().zip(points).map(|(&value, point)| times(value.into(), point));
+                sum += times(weight.into(), &own.sum());
+                pieces.push((&lanes[generation], Coefficients::from_array(values), weight));
+            }
+            let pieces = Vec::from_iter(pieces.iter().map(|(points, row, by)| (*points, row, *by)));
+            let (generators, one) = (tables(&decoded(&[sum, BASE])), field::from_integer(1));
+            assert_eq!(generators.vartime_equals(&[one], terms, &pieces), Some(true), "{count}");
+            assert_eq!(generators.vartime_equals(&[one, one], terms, &pieces), Some(false));
         }
     });
 }
@@ -246,8 +283,8 @@ fn all_four_representatives_of_an_element_are_equal() {
             let small = [(); GENERATION_PIECES].map(|()| rng.random::<i16>());
             let (row, by) = (small.map(i64::from).map(field::from_integer), small.map(i128::from));
             let terms = [(&sums_of(&in_lane(lane, right)), &by)];
-            assert_eq!(generators.vartime_equals(&row[..V::COUNT], &terms), Some(true));
-            assert_eq!(generators.vartime_equals(&row[1..=V::COUNT], &terms), Some(false));
+            assert_eq!(generators.vartime_equals(&row[..V::COUNT], &terms, &[]), Some(true));
+            assert_eq!(generators.vartime_equals(&row[1..=V::COUNT], &terms, &[]), Some(false));
         }
     }
     with_each_kernel(|rng| with_lanes!(V => test::<V>(rng)).expect("a kernel with lanes"));
@@ -263,7 +300,10 @@ fn a_sum_that_is_no_point_never_passes() {
         // Doubling (0, 0), which is not on the curve, gives all zeros for ever.
         let broken = Points(vec![Affine(Triple::small(0, 0, 0))]);
         let terms = [(&sums_of(&broken), &[1 << 40; GENERATION_PIECES])];
-        assert_eq!(tables(&decoded(&[BASE])).vartime_equals(&[], &terms), Some(false));
+        let generators = tables(&decoded(&[BASE]));
+        assert_eq!(generators.vartime_equals(&[], &terms, &[]), Some(false));
+        let pieces = [(terms[0].0, &Coefficients::unit(0), 1 << 40)];
+        assert_eq!(generators.vartime_equals(&[], &[], &pieces), Some(false));
     });
 }
 
