@@ -90,7 +90,7 @@ impl fmt::Debug for Trapdoor {
 }
 
 /// A producer's public points `G`, one for each element of a piece, with tables of their multiples
-/// that take at most 46 KB a point. They also serve for any narrower width.
+/// that take at most 30 KB a point. They also serve for any narrower width.
 pub struct Generators {
     points: Vec<RistrettoPoint>,
     pub(crate) lanes: Option<curve::Generators>,

@@ -12,8 +12,9 @@ use crate::field::{Element, ORDER};
 /// commitments' multipliers, whose doublings they share.
 const WORD_BITS: usize = 51;
 const WORDS: usize = 5;
-/// One more tooth doubles a table, and the time to build it for a new producer.
-const MAX_TEETH: usize = 10;
+/// One more tooth doubles a table, and the time to build it for a new producer. It would save a
+/// tenth of the additions, which a cold cache takes back.
+const MAX_TEETH: usize = 9;
 /// A commitment's multiplier is short, so each tooth is another commitment. A generation's combs
 /// serve about three checks, which do not pay for larger ones.
 pub(super) const COMMITMENT_TEETH: usize = 4;
@@ -79,9 +80,8 @@ impl GeneratorCombs {
             shifted[generator / V::COUNT * WORDS + word][generator % V::COUNT]
         };
         let teeth = Vec::from_iter((0..points.len() * WORDS).map(tooth));
-        // The fewest whole vectors of combs, and then the smallest combs that fill them.
-        let combs = teeth.len().div_ceil(MAX_TEETH).next_multiple_of(MAX_LANES);
-        Self(Combs::new::<V>(&teeth, teeth.len().div_ceil(combs)))
+        // Few generators get one vector of combs, since fewer would take as many additions.
+        Self(Combs::new::<V>(&teeth, teeth.len().div_ceil(MAX_LANES).min(MAX_TEETH)))
     }
 
     /// Appends the terms of `2 <row, G>`.

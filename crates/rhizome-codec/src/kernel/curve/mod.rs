@@ -115,7 +115,7 @@ impl Commitments {
     }
 }
 
-/// Tables of the multiples of fixed points, at most 36 KB for each.
+/// Tables of the multiples of fixed points, at most 20 KB for each.
 pub(crate) struct Generators(GeneratorCombs);
 
 impl Generators {

@@ -176,7 +176,7 @@ fn the_fixed_side_matches_dalek_at_any_width() {
         for bits in [0, 1, 31, 32, 51, 52, 63, 64, 102, 103, 128, 154, 205, 224, 252] {
             edges.extend([power(bits), power(bits) - Scalar::ONE]);
         }
-        for width in [1, 2, 7, 8, 9, 17, 42, 44, MAX_WIDTH] {
+        for width in [1, 2, 7, 8, 9, 17, 42, 44, 45, MAX_WIDTH] {
             let points = awkward_points(width, rng);
             let generators = tables(&decoded(&points));
             for round in 0..3 * edges.len() {
