@@ -239,6 +239,13 @@ impl Availability {
         report.requesting(report.is_requested() || is_unaware)
     }
 
+    /// Whether a report only repeats the peer's last, and means no request.
+    #[inline]
+    pub fn is_stale(&self, slot: Slot, generation: usize, report: RankReport) -> bool {
+        let holders = &self.generations[generation];
+        holders.reports[slot] == report && !report.is_requested() && holders.climbs_to.is_none()
+    }
+
     pub fn record_report(&mut self, slot: Slot, generation: usize, report: RankReport) {
         self.complete[slot] -= usize::from(self.is_complete(slot, generation));
         let holders = &mut self.generations[generation];

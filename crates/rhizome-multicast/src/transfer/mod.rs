@@ -34,7 +34,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::{Rng, RngExt};
-use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::{PeerId, Time};
 use rhizome_overlay::MAX_NEIGHBOURS;
 use rhizome_trace as trace;
@@ -678,6 +677,10 @@ impl<B: Backend> Transfer<B> {
         // The peer may have a later segment.
         let known = feedback.generations().start..self.assembly.generations().len();
         for (generation, &report) in known.zip(&feedback.reports) {
+            // Most reports repeat the last ones, and request nothing. The producer may read more into those.
+            if self.seeding.is_none() && self.availability.is_stale(slot, generation, report) {
+                continue;
+            }
             let report = self.interpret(now, slot, generation, report, around);
             if self.availability.report(slot, generation) != report {
                 self.handle_report(now, slot, generation, report, around);
@@ -733,15 +736,7 @@ impl<B: Backend> Transfer<B> {
             if let Some(seeding) = &self.seeding {
                 seeding.understate(&view, slot, &mut reports);
             }
-            let first = if block.lacking() > 0 { 0 } else { block.sources() };
-            for (generation, report) in reports.iter_mut().enumerate().skip(first) {
-                if !report.is_complete(GENERATION_PIECES)
-                    && self.download.is_requested_from(slot, generation)
-                    && view.wants(generation)
-                {
-                    *report = report.requesting(true);
-                }
-            }
+            self.download.mark_requests(&view, slot, &mut reports);
             let is_behind = block.header().fields().stream.is_some() && !view.peers.knows_all(slot);
             let needs_header = (!view.peers.has_answered(slot) || is_behind) && view.is_live()
                 || is_behind && block.has_just_grown(now);

@@ -110,15 +110,19 @@ impl Feedback {
             first: first & !RECOVERING,
             reports: Vec::with_capacity(256),
         };
-        while let Ok(byte) = rest.try_get_u8() {
-            let (report, count) = match byte {
-                REPEAT => (*feedback.reports.last().ok_or(Malformed)?, rest.try_get_u8()?.into()),
-                _ => (RankReport(byte), 1),
-            };
-            if report.rank() > GENERATION_PIECES || feedback.reports.len() + count > MAX_REPORTS {
+        let (reports, mut bytes) = (&mut feedback.reports, std::mem::take(rest).iter());
+        while let Some(&byte) = bytes.next() {
+            if byte == REPEAT {
+                let (&last, &count) = reports.last().zip(bytes.next()).ok_or(Malformed)?;
+                reports.resize(reports.len() + usize::from(count), last);
+            } else if RankReport(byte).rank() <= GENERATION_PIECES {
+                reports.push(RankReport(byte));
+            } else {
                 return Err(Malformed);
             }
-            feedback.reports.extend(std::iter::repeat_n(report, count));
+            if reports.len() > MAX_REPORTS {
+                return Err(Malformed);
+            }
         }
         Ok(feedback)
     }
@@ -129,11 +133,49 @@ impl Feedback {
         out.put_u32(self.through);
         out.put_u8((self.backlog.as_micros() / BACKLOG_UNIT.as_micros()).min(255) as u8);
         out.put_u16(self.first | if self.is_recovering { RECOVERING } else { 0 });
-        for run in self.reports.chunk_by(|a, b| a == b).flat_map(|run| run.chunks(256)) {
-            match run.len() {
-                len @ ..=3 => out.extend(std::iter::repeat_n(run[0].0, len)),
-                len => out.extend([run[0].0, REPEAT, (len - 1) as u8]),
+        out.reserve(self.reports.len());
+        let mut rest = &self.reports[..];
+        while let Some(&report) = rest.first() {
+            let most = rest.len().min(256);
+            let len = rest[..most].iter().position(|&other| other != report).unwrap_or(most);
+            if len == 1 {
+                out.push(report.0);
+            } else if len <= 3 {
+                out.resize(out.len() + len, report.0);
+            } else {
+                out.extend_from_slice(&[report.0, REPEAT, (len - 1) as u8]);
             }
+            rest = &rest[len..];
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The bytes of a frame without reports.
+    const HEAD: usize = 8 + size_of::<Tag>() + 7;
+
+    #[test]
+    fn runs_of_any_length_are_read_back_and_long_ones_take_three_bytes_for_256() {
+        let (full, short) = (RankReport::new(32, true, false), RankReport::new(7, true, true));
+        for (len, bytes) in [(1, 1), (2, 2), (3, 3), (4, 3), (256, 3), (257, 4), (512, 6)] {
+            let reports = [vec![short], vec![full; len], vec![short]].concat();
+            let empty = Feedback::cancellation(Height(1), Tag::default(), 9);
+            let (feedback, mut written) = (Feedback { reports, ..empty }, Vec::new());
+            feedback.write(&mut written);
+            assert_eq!(written.len(), HEAD + bytes + 2);
+            assert_eq!(Feedback::parse(&mut &written[..]), Ok(feedback));
+        }
+    }
+
+    #[test]
+    fn a_repeat_of_nothing_an_impossible_rank_and_too_many_reports_are_malformed() {
+        let too_many = [0, REPEAT, 255].repeat(MAX_REPORTS / 256 + 1);
+        for reports in [&[REPEAT, 1][..], &[1, REPEAT], &[33], &too_many] {
+            let frame = [&[0; HEAD], reports].concat();
+            assert_eq!(Feedback::parse(&mut &frame[..]), Err(Malformed), "{reports:?}");
         }
     }
 }

@@ -16,7 +16,7 @@ mod generation;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rhizome_codec::{Coefficients, Geometry};
+use rhizome_codec::{Coefficients, GENERATION_PIECES, Geometry};
 use rhizome_link::{PeerId, Time};
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::manifest::Manifest;
@@ -359,7 +359,11 @@ impl<B: Backend> Assembly<B> {
 
     /// Whether a generation needs nothing more, if all that is unverified proves good.
     pub fn is_complete(&self, generation: usize) -> bool {
-        self.reports[generation].is_complete(self.generations[generation].shape().pieces)
+        // The reports lie close together, and mostly tell without the generation's shape.
+        let report = self.reports[generation];
+        report.is_complete(GENERATION_PIECES)
+            || (report.rank() > 0
+                && report.is_complete(self.generations[generation].shape().pieces))
     }
 
     /// How many generations are complete.

@@ -17,6 +17,7 @@ use rhizome_link::Time;
 use super::request::{Kind, Pending, Request, SenderRecord};
 use crate::backend::Backend;
 use crate::neighbours::{Neighbour, SILENT_AFTER};
+use crate::slot::SlotSet;
 use crate::time::{LIVE_FOR, ms};
 use crate::transfer::view::{SHORT, TAIL, View};
 use crate::trees::Size;
@@ -38,6 +39,34 @@ pub(super) enum Delay {
     Late,
     /// The request has timed out at a sender that has no excuse, and has delivered nothing.
     Withheld,
+}
+
+/// Picks out the requests that need no [forecast](Lateness::forecast), since nothing has come of their generations
+/// and nothing is due. Most open requests are such, and a forecast costs far more than this test.
+pub(super) struct Schedule {
+    /// The senders whose requests may move before they are due.
+    hasty: SlotSet,
+}
+
+impl Schedule {
+    pub fn new<B: Backend>(view: &View<'_, B>) -> Schedule {
+        let is_cheap = is_cheap(view);
+        let hasty = (view.neighbours.iter())
+            .filter(|(_, sender)| is_cheap || view.scores.is_suspect(sender.id));
+        Schedule { hasty: hasty.map(|(slot, _)| slot).collect() }
+    }
+
+    /// Whether the generation has a request that is sure to stay where it is.
+    pub fn is_kept_by<B: Backend>(
+        &self,
+        view: &View<'_, B>,
+        generation: usize,
+        pending: &Pending,
+    ) -> bool {
+        pending.request.is_some_and(|request| !self.hasty.contains(request.sender))
+            && view.block.generation(generation).last_arrival().is_none()
+            && view.now <= pending.due(view, generation)
+    }
 }
 
 /// One request under review.

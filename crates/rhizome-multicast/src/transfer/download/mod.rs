@@ -24,16 +24,17 @@ mod source;
 
 use std::ops::Range;
 
+use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::{Pacer, PeerId, Time};
 use rhizome_trace::{Event, Way};
-use rhizome_wire::wire::{Advertised, STRIPES, piece_wire_bytes};
+use rhizome_wire::wire::{Advertised, RankReport, STRIPES, piece_wire_bytes};
 
 use self::barren::is_barren;
 use self::feedback_timers::FeedbackTimers;
 pub(super) use self::feedback_timers::Repeats;
 use self::lag::Lags;
 pub(super) use self::lateness::short;
-use self::lateness::{Delay, Lateness, MAX_QUEUEING, PATIENCE, is_cheap};
+use self::lateness::{Delay, Lateness, MAX_QUEUEING, PATIENCE, Schedule, is_cheap};
 use self::owed::{Claims, has_to_send};
 use self::request::{Kind, Pending, Request, SenderRecord};
 use self::source::{Source, best_source};
@@ -112,8 +113,28 @@ impl Download {
         self.deferred_at
     }
 
+    #[cfg(test)]
     pub fn is_requested_from(&self, slot: Slot, generation: usize) -> bool {
         self.generations[generation].is_requested_from(slot)
+    }
+
+    /// Marks in this node's `reports` the generations that it requests from a peer.
+    pub fn mark_requests<B: Backend>(
+        &self,
+        view: &View<'_, B>,
+        slot: Slot,
+        reports: &mut [RankReport],
+    ) {
+        let first = if view.block.lacking() > 0 { 0 } else { view.block.sources() };
+        let generations = reports[first..].iter_mut().zip(&self.generations[first..]);
+        for (generation, (report, pending)) in (first..).zip(generations) {
+            if !report.is_complete(GENERATION_PIECES)
+                && pending.is_requested_from(slot)
+                && view.wants(generation)
+            {
+                *report = report.requesting(true);
+            }
+        }
     }
 
     pub fn has_requests_with(&self, slot: Slot) -> bool {
@@ -344,23 +365,26 @@ impl Download {
         let since = view.block.completed_since(1).max(self.pulled_enough_at.unwrap_or(view.now));
         let is_moving = view.now - since < SHORT * 2;
         let enough = if is_moving { view.block.lacking() + TAIL } else { usize::MAX };
-        let mut pulls: usize = (0..count).map(|generation| self.pulls(generation)).sum();
-        let first = if view.is_live() { 0 } else { self.first };
-        let in_turn = (0..count).map(|step| (step, (first + step) % count));
-        for (step, generation) in in_turn.filter(|&(_, it)| !view.block.is_complete(it)) {
-            let spares_holders = is_shared && !review.is_second_turn && step >= self.part;
-            let is_unseen = self.generations[generation].reported_due == Time::MAX
-                && view.block.generation(generation).rank() == 0;
-            if is_unseen {
-                self.follow_parent(view, generation);
+        let is_open = |&generation: &usize| !view.block.is_complete(generation);
+        let mut pulls: usize = (0..count).filter(is_open).map(|open| self.pulls(open)).sum();
+        let first = if view.is_live() { 0 } else { self.first % count };
+        let parents: [_; STRIPES] =
+            std::array::from_fn(|stripe| parent(view, stripe).filter(|_| view.is_live()));
+        let schedule = Schedule::new(view);
+        for generation in (first..count).chain(0..first).filter(is_open) {
+            let (pending, rank) =
+                (&self.generations[generation], view.block.reports()[generation].rank());
+            if pending.reported_due == Time::MAX && rank == 0 {
+                self.follow_parent(view, generation, parents[generation % STRIPES]);
             } else if review.downlink.available(view.now) >= 0 {
-                let before = self.pulls(generation);
-                let request = self.generations[generation].request;
-                if pulls < enough || request.is_some_and(|request| request.kind.is_pull()) {
+                if pulls >= enough && !pending.is_pulled() {
+                    self.pulled_enough_at.get_or_insert(view.now);
+                } else if !schedule.is_kept_by(view, generation, pending) {
+                    let (step, before) =
+                        ((generation + count - first) % count, self.pulls(generation));
+                    let spares_holders = is_shared && !review.is_second_turn && step >= self.part;
                     self.review_generation(view, generation, spares_holders, review);
                     pulls = pulls + self.pulls(generation) - before;
-                } else {
-                    self.pulled_enough_at.get_or_insert(view.now);
                 }
             }
         }
@@ -402,10 +426,13 @@ impl Download {
     /// A generation's open pulls and hedges. Only those count whose senders have delivered more often than
     /// not, or false claims could keep this node from asking anyone else.
     fn pulls(&self, generation: usize) -> usize {
-        let Pending { request, hedges, .. } = self.generations[generation];
-        let pulled_from =
-            request.filter(|request| request.kind.is_pull()).map(|request| request.sender);
-        let senders = hedges.iter().chain(pulled_from).map(|slot| &self.senders[slot]);
+        let pending = &self.generations[generation];
+        if !pending.is_pulled() && pending.hedges.is_empty() {
+            return 0;
+        }
+        let pull = pending.request.filter(|request| request.kind.is_pull());
+        let slots = pending.hedges.iter().chain(pull.map(|request| request.sender));
+        let senders = slots.map(|slot| &self.senders[slot]);
         senders.filter(|sender| sender.served > sender.stalls).count()
     }
 
@@ -457,8 +484,13 @@ impl Download {
     }
 
     /// No peer has any of the generation, so nothing is lost by following a change of parent.
-    fn follow_parent<B: Backend>(&mut self, view: &View<'_, B>, generation: usize) {
-        if let Some(parent) = parent(view, generation).filter(|_| view.is_live())
+    fn follow_parent<B: Backend>(
+        &mut self,
+        view: &View<'_, B>,
+        generation: usize,
+        parent: Option<Slot>,
+    ) {
+        if let Some(parent) = parent
             && (self.generations[generation].request)
                 .is_none_or(|old| old.kind == Kind::Parent && old.sender != parent)
         {

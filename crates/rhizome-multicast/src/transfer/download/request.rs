@@ -83,6 +83,10 @@ impl Pending {
         paced.max(reported).max(self.answer_due)
     }
 
+    pub fn is_pulled(&self) -> bool {
+        self.request.is_some_and(|request| request.kind.is_pull())
+    }
+
     pub fn is_requested_from(&self, slot: Slot) -> bool {
         self.request.is_some_and(|request| request.sender == slot) || self.hedges.contains(slot)
     }
