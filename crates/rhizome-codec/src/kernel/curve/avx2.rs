@@ -91,17 +91,13 @@ impl Lanes for Avx2 {
     }
 
     #[inline(always)]
+    fn factor(self) -> Self {
+        Self(detected!(_mm256_castpd_si256(to_float(self.0))))
+    }
+
+    #[inline(always)]
     fn product(a: &[Self; 5], b: &[Self; 5]) -> [Self; 5] {
-        // As a function of its own this would not be inlined, and every operand would be copied.
-        detected!({
-            let (mut right, mut columns) = ([_mm256_setzero_pd(); 5], Columns::new());
-            unroll!(j in limbs { right[j] = to_float(b[j].0) });
-            unroll!(i in limbs {
-                let left = to_float(opaque(a[i].0));
-                unroll!(j in limbs { columns.add_product(i + j, left, right[j]) });
-            });
-            columns.fold()
-        })
+        detected!(product(a, b))
     }
 
     #[inline(always)]
@@ -118,6 +114,18 @@ impl Lanes for Avx2 {
             columns.fold()
         })
     }
+}
+
+/// Copies of this in an addition of points would overflow the processor's cache of decoded
+/// instructions, and the compiler would mix them until they spill most of their sums.
+#[inline(never)]
+#[target_feature(enable = "avx2,fma")]
+fn product(a: &[Avx2; 5], b: &[Avx2; 5]) -> [Avx2; 5] {
+    let mut columns = Columns::new();
+    unroll!(i in limbs { unroll!(j in limbs {
+        columns.add_product(i + j, _mm256_castsi256_pd(a[i].0), _mm256_castsi256_pd(b[j].0));
+    }); });
+    columns.fold()
 }
 
 /// With this added, a product of two limbs is rounded to a multiple of 2^51.

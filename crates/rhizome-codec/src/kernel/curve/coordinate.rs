@@ -15,6 +15,16 @@ pub(super) struct Coordinate<V>([V; 5]);
 #[derive(Clone, Copy)]
 pub(super) struct Wide<V>([V; 5]);
 
+/// A coordinate in the form that the multiplier takes, for use in several products.
+pub(super) struct Factor<V>([V; 5]);
+
+impl<V: Lanes> Factor<V> {
+    #[inline(always)]
+    pub(super) fn times(&self, other: &Self) -> Wide<V> {
+        Wide(V::product(&self.0, &other.0))
+    }
+}
+
 impl<V: Lanes> Wide<V> {
     #[inline(always)]
     pub(super) fn carry(self) -> Coordinate<V> {
@@ -95,7 +105,13 @@ impl<V: Lanes> Coordinate<V> {
 
     #[inline(always)]
     pub(super) fn wide_mul(self, other: Self) -> Wide<V> {
-        Wide(V::product(&self.0, &other.0))
+        self.factor().times(&other.factor())
+    }
+
+    #[inline(always)]
+    pub(super) fn factor(mut self) -> Factor<V> {
+        unroll!(i in limbs { self.0[i] = self.0[i].factor() });
+        Factor(self.0)
     }
 
     #[inline(always)]

@@ -3,7 +3,7 @@
 //! The formulas are those of Hisil, Wong, Carter and Dawson, "Twisted Edwards Curves Revisited". They
 //! are complete on this curve: no pair of points is a special case.
 
-use super::coordinate::{Coordinate, Single, Triple, Wide};
+use super::coordinate::{Coordinate, Factor, Single, Triple, Wide};
 use super::lanes::{Lanes, MAX_LANES, Mask};
 use crate::POINT_BYTES;
 
@@ -178,7 +178,6 @@ impl<V: Lanes> Point<V> {
     }
 
     /// Adds a point at rest to each lane, or subtracts it in the `minus` lanes. No `zs` means ones.
-    /// This is the check's one copy of the addition, so that its loop fits the cache of decoded instructions.
     pub(super) fn add_each(
         &mut self,
         addends: &[&Triple; MAX_LANES],
@@ -186,8 +185,10 @@ impl<V: Lanes> Point<V> {
         minus: Mask,
     ) {
         compiled_for!(V, {
-            let z = if let Some(zs) = zs { self.z.mul(Single::join(zs)) } else { self.z };
-            *self = self.add_scaled(&Triple::join(|lane| addends[lane]), z, minus);
+            if let Some(zs) = zs {
+                self.z = self.z.mul(Single::join(zs));
+            }
+            self.add_in_place(&Triple::join(|lane| addends[lane]), minus);
         })
     }
 
@@ -207,22 +208,37 @@ impl<V: Lanes> Point<V> {
         z: Option<&Coordinate<V>>,
         minus: Mask,
     ) -> Self {
-        self.add_scaled(addend, if let Some(&z) = z { self.z.mul(z) } else { self.z }, minus)
+        let mut sum = *self;
+        if let Some(&z) = z {
+            sum.z = sum.z.mul(z);
+        }
+        sum.add_in_place(addend, minus);
+        sum
     }
 
-    /// Takes the product of the two points' `z`.
+    /// The caller must have multiplied `z` by the addend's.
     #[inline(always)]
-    fn add_scaled(&self, addend: &Addend<V>, z: Coordinate<V>, minus: Mask) -> Self {
+    fn add_in_place(&mut self, addend: &Addend<V>, minus: Mask) {
         // Negating a point exchanges y + x with y − x, and through t it exchanges f with g.
         let &[sum, difference, t] = addend;
-        let a = self.y.sub(self.x).wide_mul(difference.replace(minus, sum));
-        let b = self.y.add(self.x).wide_mul(sum.replace(minus, difference));
-        let (e, h) = (b.sub(a), b.add(a));
-        let d = z.twice();
+        let (first, second) =
+            (difference.replace(minus, sum).factor(), sum.replace(minus, difference).factor());
         let c = self.t.wide_mul(t);
+        let (y_minus_x, y_plus_x) = (self.y.sub(self.x).factor(), self.y.add(self.x).factor());
+        let (a, b) = (y_minus_x.times(&first), y_plus_x.times(&second));
+        let d = self.z.twice();
         let (f, g) = (d.sub(c), d.add(c));
-        let (f, g) = (f.replace(minus, g), g.replace(minus, f));
-        Self { x: e.wide_mul(f), y: g.wide_mul(h), t: e.mul(h), z: f.mul(g) }
+        let (f, g) = (f.replace(minus, g).factor(), g.replace(minus, f).factor());
+        self.set_products([&b.sub(a).factor(), &f, &g, &b.add(a).factor()]);
+    }
+
+    /// The last step of an addition and of a doubling.
+    #[inline(always)]
+    fn set_products(&mut self, [e, f, g, h]: [&Factor<V>; 4]) {
+        let (z, t) = (f.times(g), e.times(h));
+        self.x = e.times(f);
+        self.y = g.times(h);
+        (self.z, self.t) = (z.carry(), t.carry());
     }
 
     pub(super) fn doubled(mut self) -> Self {
@@ -236,7 +252,7 @@ impl<V: Lanes> Point<V> {
             let (g, h) = (a.sub(b), a.add(b));
             let e = h.wide().sub(self.x.add(self.y).wide_square());
             let f = self.z.square().twice().add(g.wide());
-            *self = Self { x: e.wide_mul(f), y: g.wide_mul(h), t: e.mul(h), z: f.mul(g) }
+            self.set_products([&e.factor(), &f.factor(), &g.factor(), &h.factor()]);
         })
     }
 

@@ -86,6 +86,11 @@ impl Lanes for Ifma {
     }
 
     #[inline(always)]
+    fn factor(self) -> Self {
+        self
+    }
+
+    #[inline(always)]
     fn product(a: &[Self; 5], b: &[Self; 5]) -> [Self; 5] {
         detected!(product(a, b))
     }

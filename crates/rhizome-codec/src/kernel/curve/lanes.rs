@@ -39,9 +39,11 @@ pub(super) trait Lanes: Copy {
     /// Takes these lanes from `other`.
     fn replace(self, lanes: Mask, other: Self) -> Self;
 
-    /// The product modulo 2^255 − 19 of numbers in five limbs below 2^51 + 2^18. The limbs of the
+    /// A limb below 2^51 + 2^18, in the form that `product` takes.
+    fn factor(self) -> Self;
+    /// The product modulo 2^255 − 19 of numbers in five limbs, each made a `factor`. The limbs of the
     /// result have not been carried, and are below 3 · 2^58.
     fn product(a: &[Self; 5], b: &[Self; 5]) -> [Self; 5];
-    /// As `product`.
+    /// As `product`, but for plain limbs.
     fn square(a: &[Self; 5]) -> [Self; 5];
 }
