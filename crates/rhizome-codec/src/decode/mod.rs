@@ -19,7 +19,9 @@ use self::peel::Peeling;
 pub use self::peel::sparse_rows;
 use crate::field;
 use crate::geometry::piece_capacity;
-use crate::kernel::{LANES, Limbs, Lines, Vector, Weights, prefetch, store_source};
+use crate::kernel::{
+    LANES, Limbs, Lines, Vector, Weights, place_reduced, prefetch, store_source, substitute,
+};
 use crate::{Coefficients, DecodeError, GENERATION_PIECES, Kernel, VerifiedPiece};
 
 thread_local! {
@@ -94,22 +96,20 @@ fn solve(
     }
 
     let (roots, lanes) = (&peeling.roots, |strip| width - strip * LANES);
-    if roots.len() < rows.len() {
-        let sums = peeling.core_sums();
+    let [to_core, from_roots] = peeling.substitutions();
+    if !to_core.is_empty() {
         for strip in 0..width.div_ceil(LANES) {
             let lines = known.strip_mut(strip);
-            sums.run(lines, pieces, lanes(strip));
+            substitute(&to_core, lines, pieces, lanes(strip));
             lines.iter_mut().zip(roots).for_each(|(line, &root)| *line = pieces[root]);
         }
     }
-    let sums = peeling.piece_sums();
     solve_core(&peeling.core(), known, width, core, |strip, lines, solved| {
         for &(unknowns, vectors) in solved {
-            for (&unknown, vector) in unknowns.iter().zip(vectors) {
-                pieces[roots[unknown]] = *vector;
-            }
+            let places = unknowns.iter().map(|&unknown| roots[unknown]);
+            place_reduced(places.zip(vectors), pieces, lanes(strip));
         }
-        sums.run(lines, pieces, lanes(strip));
+        substitute(&from_roots, lines, pieces, lanes(strip));
         take(strip, &pieces[..rows.len()]);
     })
 }

@@ -7,7 +7,7 @@
 //! Rows `± xᵤ ± xᵥ` leave at most one root for each tree that they form, and even dense rows of
 //! −1, 0 and 1 give a quarter of the pieces.
 
-use crate::kernel::{MAX_SUM_TERMS, Sums, bits};
+use crate::kernel::{MAX_MULTIPLIER, MAX_SUM_SIZE, Step, bits};
 use crate::{Coefficients, GENERATION_PIECES, Kernel};
 
 /// A row's *weight* is the sum of its coefficients' magnitudes, and so the additions that it takes.
@@ -15,7 +15,8 @@ use crate::{Coefficients, GENERATION_PIECES, Kernel};
 const MAX_STEP_WEIGHT: u32 = 40;
 
 /// Substituting into a heavier row would take longer than it saves, so such a row stops all peeling.
-const MAX_WEIGHT: u32 = MAX_SUM_TERMS as u32 - 1;
+/// So does a coefficient above [`MAX_MULTIPLIER`].
+const MAX_WEIGHT: u32 = 127;
 
 /// The most of any root that a piece may contain, so that the core's coefficients fit 16 bits.
 const MAX_SHARE: u16 = i16::MAX as u16 / MAX_WEIGHT as u16;
@@ -29,7 +30,7 @@ pub fn sparse_rows<'a>(rows: impl IntoIterator<Item = &'a Coefficients>) -> usiz
 }
 
 /// A row that gives a piece from the roots and the pieces of earlier steps.
-struct Step {
+struct Pivot {
     row: usize,
     piece: usize,
 }
@@ -40,10 +41,12 @@ pub(super) struct Peeling<'a> {
     supports: [u32; GENERATION_PIECES],
     /// The piece of each of the core's unknowns.
     pub roots: Vec<usize>,
-    steps: Vec<Step>,
+    steps: Vec<Pivot>,
     /// A bit for each row of the core, and one for each piece that a step gives.
     core: u32,
     peeled: u32,
+    /// The greatest weight of a row.
+    heaviest: u32,
     /// How much of each root is in each piece.
     shares: [Values; GENERATION_PIECES],
 }
@@ -58,6 +61,7 @@ impl<'a> Peeling<'a> {
             steps: Vec::with_capacity(rows.len()),
             core: first_bits(rows.len()),
             peeled: 0,
+            heaviest: 0,
             shares: [[0; GENERATION_PIECES]; GENERATION_PIECES],
         };
         Kernel::current().narrow().vectorise(
@@ -67,8 +71,8 @@ impl<'a> Peeling<'a> {
         peeling
     }
 
-    /// The rows in the order in which [`core_sums`](Self::core_sums) and [`piece_sums`](Self::piece_sums)
-    /// expect their payloads: the core, and then the steps.
+    /// The rows in the order in which the [`substitutions`](Self::substitutions) expect their payloads:
+    /// the core, and then the steps.
     pub fn lines(&self) -> impl Iterator<Item = usize> {
         bits(self.core).chain(self.steps.iter().map(|step| step.row))
     }
@@ -87,35 +91,38 @@ impl<'a> Peeling<'a> {
         core
     }
 
-    /// Works out the payloads of the [`core`](Self::core), each in the place of one root. The first
-    /// sums give the other pieces as they would be if the roots were zero.
-    pub fn core_sums(&self) -> Sums {
-        let mut sums = self.substitution(self.peeled);
-        for (line, (row, &root)) in bits(self.core).zip(&self.roots).enumerate() {
-            sums.push(root, line, 1, self.terms(row, self.peeled, 1));
+    /// Two substitutions. The first works out the payloads of the [`core`](Self::core), each in the
+    /// place of one root. The second works out the other pieces from the roots.
+    pub fn substitutions(&self) -> [Vec<Step>; 2] {
+        if self.steps.is_empty() {
+            return Default::default();
         }
-        sums
-    }
+        let [mut to_core, mut from_roots] = [(); 2].map(|()| Vec::with_capacity(self.rows.len()));
+        // How many reduced numbers each piece is the sum of. Any row may then take it in.
+        let (mut sizes, most) = ([0; GENERATION_PIECES], (MAX_SUM_SIZE - 1) / self.heaviest);
+        Kernel::current().narrow().vectorise(
+            #[inline(always)]
+            |_| {
+                for (line, &Pivot { row, piece }) in (self.roots.len()..).zip(&self.steps) {
+                    let (values, others) = (self.rows[row].as_array(), !(1 << piece));
+                    let line = (line, values[piece]);
+                    from_roots.push(Step::new(piece, line, values, others, false));
 
-    /// Works out the other pieces from the roots.
-    pub fn piece_sums(&self) -> Sums {
-        self.substitution(u32::MAX)
-    }
-
-    /// The steps, in which only the pieces `among` count.
-    fn substitution(&self, among: u32) -> Sums {
-        let mut sums = Sums::default();
-        for (line, &Step { row, piece }) in (self.roots.len()..).zip(&self.steps) {
-            let sign = self.rows[row].as_array()[piece];
-            sums.push(piece, line, sign, self.terms(row, among & !(1 << piece), sign));
-        }
-        sums
-    }
-
-    /// A row's pieces `among` those given, moved to the side of its payload and multiplied by `sign`.
-    fn terms(&self, row: usize, among: u32, sign: i16) -> impl Iterator<Item = (usize, i16)> {
-        let values = self.rows[row].as_array();
-        bits(self.supports[row] & among).map(move |piece| (piece, -sign * values[piece]))
+                    // On the way to the core, the piece is as it would be if the roots were zero.
+                    let taken = self.supports[row] & self.peeled & others;
+                    let size_of =
+                        |piece: usize| u32::from(values[piece].unsigned_abs()) * sizes[piece];
+                    let size = 1 + bits(taken).map(size_of).sum::<u32>();
+                    sizes[piece] = if size <= most { size } else { 1 };
+                    to_core.push(Step::new(piece, line, values, taken, size <= most));
+                }
+                for (line, (row, &root)) in bits(self.core).zip(&self.roots).enumerate() {
+                    let values = self.rows[row].as_array();
+                    to_core.push(Step::new(root, (line, 1), values, self.peeled, false));
+                }
+            },
+        );
+        [to_core, from_roots]
     }
 
     #[inline(always)]
@@ -123,19 +130,24 @@ impl<'a> Peeling<'a> {
         // The next row is the one with the least key: the fewest unknown pieces, and then the lightest.
         // A row that has none left wraps around to the end.
         const UNKNOWN: u32 = 1 << 24;
-        let (mut keys, mut heaviest) = ([u32::MAX; GENERATION_PIECES], 0);
+        let (mut keys, mut largest) = ([u32::MAX; GENERATION_PIECES], [0; GENERATION_PIECES]);
         let mut unknown = first_bits(self.rows.len());
         for (row, coefficients) in self.rows.iter().enumerate() {
             let (support, weight) = (coefficients.support(), coefficients.norm());
-            (self.supports[row], heaviest) = (support & unknown, heaviest.max(weight));
+            (self.supports[row], self.heaviest) = (support & unknown, self.heaviest.max(weight));
+            for (largest, value) in largest.iter_mut().zip(coefficients.as_array()) {
+                *largest = value.unsigned_abs().max(*largest);
+            }
             if weight <= MAX_STEP_WEIGHT {
                 let count = self.supports[row].count_ones();
                 keys[row] = (count * UNKNOWN + (weight << 8) + row as u32).wrapping_sub(UNKNOWN);
             }
         }
+        let may_peel =
+            self.heaviest <= MAX_WEIGHT && largest.iter().all(|&size| size <= MAX_MULTIPLIER);
         while unknown != 0 {
             let key = keys.iter().fold(u32::MAX, |least, &key| least.min(key));
-            let piece = if heaviest <= MAX_WEIGHT && key < GENERATION_PIECES as u32 * UNKNOWN {
+            let piece = if may_peel && key < GENERATION_PIECES as u32 * UNKNOWN {
                 let row = key as usize % GENERATION_PIECES;
                 let piece = (self.supports[row] & unknown).trailing_zeros() as usize;
                 if key >= UNKNOWN || !self.try_step(row, piece) {
@@ -172,7 +184,7 @@ impl<'a> Peeling<'a> {
         for (place, share) in self.shares[piece].iter_mut().zip(shares) {
             *place = share.wrapping_mul(-sign);
         }
-        self.steps.push(Step { row, piece });
+        self.steps.push(Pivot { row, piece });
         (self.core, self.peeled) = (self.core ^ 1 << row, self.peeled | 1 << piece);
         true
     }

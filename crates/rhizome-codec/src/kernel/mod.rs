@@ -21,6 +21,7 @@ pub(crate) mod gfni;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 mod limbs;
+mod numbers;
 mod portable;
 pub(crate) mod residues;
 mod rows;
@@ -41,7 +42,7 @@ pub(crate) use limbs::{Factors, LANES, Limbs, Lines, MAX_WEIGHT_BITS, Vector, We
 pub(crate) use portable::inner_product;
 use residues::Residues;
 pub(crate) use rows::store_source;
-pub(crate) use sums::{MAX_SUM_TERMS, Sums};
+pub(crate) use sums::{MAX_MULTIPLIER, MAX_SUM_SIZE, Step, place_reduced, substitute};
 pub(crate) use weighted::weighted_sum;
 
 thread_local! {

@@ -1,6 +1,8 @@
-//! Moving rows into [`Lines`] and out again, and their sums and negations, a vector at a time.
+//! Moving rows into [`Lines`] and out again, a vector at a time.
 
-use super::limbs::{LANES, LIMB_BITS, LIMB_MASK, LINES, Lines, ORDER, Vector};
+use super::limbs::{LANES, Lines, Vector};
+use super::numbers::Numbers;
+use super::sums::{Term, Terms};
 use super::words::{Words, with_words};
 use super::{bits, prefetch};
 use crate::Combination;
@@ -11,9 +13,6 @@ use crate::source::WHOLE_BYTES;
 
 /// How far ahead a generation's bytes are fetched.
 const AHEAD_BYTES: usize = 2048;
-
-/// The lines to add and the lines to subtract, a bit for each. A line that is taken `n` times is in the first `n` pairs.
-type Terms = [[u32; 2]; 4];
 
 impl Lines {
     /// Fills a line from its start.
@@ -68,7 +67,7 @@ impl Lines {
         with_words!(W => for (index, strip) in strips.iter().enumerate() {
             let elements = whole.get_mut(index).unwrap_or(&mut last);
             for lane in (0..LANES).step_by(W::COUNT) {
-                Numbers::<W>::load(&strip[line], lane).to_elements(&mut elements[lane..]);
+                Numbers::<W>::load(&strip[line], lane).below_order().to_elements(&mut elements[lane..]);
             }
         });
         rest.copy_from_slice(&last[..rest.len()]);
@@ -84,53 +83,53 @@ impl Lines {
         tails: &mut [Tail; N],
     ) {
         with_words!(W => {
-            let mut terms = [Terms::default(); N];
-            for (terms, combination) in terms.iter_mut().zip(combinations) {
-                *terms = terms_of(combination);
+            let mut sums = [([Term::NONE; 2], Terms::default()); N];
+            for ((first, others), combination) in sums.iter_mut().zip(combinations) {
+                *others = Terms::new(&combination.multipliers, u32::MAX);
+                *first = [others.pop(), others.pop()];
             }
             // A strip fits the nearest cache, and the whole does not.
-            for start in (0..width).step_by(W::COUNT) {
-                let (strip, lane) = (&self.0[start / LANES], start % LANES / W::COUNT * W::COUNT);
-                for ((terms, payload), tail) in terms.iter().zip(&mut *payloads).zip(&mut *tails) {
-                    let mut elements = [[0; 4]; W::COUNT];
-                    Numbers::<W>::signed_sum(strip, lane, terms).to_elements(&mut elements);
-                    let places = payload.as_chunks_mut().0;
-                    if let Some(places) = places.get_mut(start..start + W::COUNT) {
-                        let places = places.as_flattened_mut().as_chunks_mut().0;
-                        for (place, word) in places.iter_mut().zip(elements.as_flattened()) {
-                            *place = word.to_le_bytes();
-                        }
-                        continue;
-                    }
-                    for (index, element) in (start..width).zip(&elements) {
-                        match index.checked_sub(places.len()) {
-                            None => places[index] = field::to_bytes(element),
-                            Some(index) => tail[index] = field::to_bytes(element),
-                        }
-                    }
+            for (strip, start) in self.0.iter().zip((0..width).step_by(LANES)) {
+                for (((first, others), payload), tail) in sums.iter().zip(&mut *payloads).zip(&mut *tails) {
+                    let sums = others.sum::<W>([first[0].of(strip), first[1].of(strip)], strip);
+                    unroll!(part in [0, 1, 2, 3, 4, 5, 6, 7] { if part * W::COUNT < LANES.min(width - start) {
+                        let mut elements = [[0; 4]; W::COUNT];
+                        sums[part].reduce().to_elements(&mut elements);
+                        write_elements(&elements, start + part * W::COUNT, width, payload, tail);
+                    } });
                 }
             }
         });
     }
 }
 
+/// Writes a payload's elements from `start` on, as far as its `width`.
 #[inline(always)]
-fn terms_of(combination: &Combination) -> Terms {
-    let mut terms = Terms::default();
-    for ([plus, minus], times) in terms.iter_mut().zip(0_i16..) {
-        for (line, &multiplier) in combination.multipliers.iter().enumerate() {
-            *plus |= u32::from(multiplier > times) << line;
-            *minus |= u32::from(multiplier < -times) << line;
+fn write_elements(
+    elements: &[Element],
+    start: usize,
+    width: usize,
+    payload: &mut [u8],
+    tail: &mut Tail,
+) {
+    let places = payload.as_chunks_mut().0;
+    if let Some(places) = places.get_mut(start..start + elements.len()) {
+        let places = places.as_flattened_mut().as_chunks_mut().0;
+        for (place, word) in places.iter_mut().zip(elements.as_flattened()) {
+            *place = word.to_le_bytes();
         }
-        if *plus | *minus == 0 {
-            break;
+        return;
+    }
+    for (index, element) in (start..width).zip(elements) {
+        match index.checked_sub(places.len()) {
+            None => places[index] = field::to_bytes(element),
+            Some(index) => tail[index] = field::to_bytes(element),
         }
     }
-    terms
 }
 
-/// Writes one strip of the source pieces to their generation's bytes.
-/// Says whether those had room for all their bits.
+/// Writes one strip of the source pieces, which must be below ℓ, to their generation's bytes. Says
+/// whether those had room for all their bits. Strips must come in order.
 pub(crate) fn store_source(
     vectors: &[Vector],
     strip: usize,
@@ -138,146 +137,46 @@ pub(crate) fn store_source(
     bytes: &mut [u8],
 ) -> bool {
     let (capacity, start) = (piece_capacity(width), strip * LANES);
-    let (count, mut stray) = (LANES.min(width - start), 0);
-    // The last element of an odd width has no nibble.
-    let rooms: [_; LANES] = std::array::from_fn(|lane| match lane {
-        _ if lane >= count => u64::MAX,
-        _ if lane >= count / 2 * 2 => 0,
-        _ => 0xf,
+    let count = LANES.min(width - start);
+    // A product moves each lane's nibble to its place. The last element of an odd width has none.
+    let has_nibble = |lane: usize| lane < count / 2 * 2;
+    let shifts: [_; LANES] = std::array::from_fn(|lane| u64::from(has_nibble(lane)) << (4 * lane));
+    let excess: [_; LANES] = std::array::from_fn(|lane| match lane {
+        _ if lane >= count => 0,
+        _ if has_nibble(lane) => !0xf,
+        _ => u64::MAX,
     });
-    with_words!(W => for (piece, vector) in vectors.iter().enumerate() {
-        let mut elements = [[0; 4]; LANES];
-        for lane in (0..count).step_by(W::COUNT) {
-            Numbers::<W>::load(vector, lane).to_elements(&mut elements[lane..]);
-        }
-        // Otherwise the compiler picks the bytes out of the vectors one by one.
-        let elements = std::hint::black_box(&elements);
-        let (whole, rest) = bytes[piece * capacity..][..capacity].split_at_mut(WHOLE_BYTES * width);
-        let mut nibbles = 0;
-        unroll!(lane in [0, 1, 2, 3, 4, 5, 6, 7] {
-            stray |= elements[lane][3] >> 56 & !rooms[lane];
-            nibbles |= elements[lane][3] >> 56 << (4 * lane);
-        });
-        let places = whole[WHOLE_BYTES * start..].as_chunks_mut::<WHOLE_BYTES>().0;
-        for (place, &[a, b, c, d]) in places.iter_mut().zip(elements) {
-            place[23..].copy_from_slice(&(d << 8).to_le_bytes());
-            place[..24].copy_from_slice([a, b, c].map(u64::to_le_bytes).as_flattened());
-        }
-        let (places, nibbles) = (&mut rest[start / 2..], (nibbles as u32).to_le_bytes());
-        match places.first_chunk_mut() {
-            Some(places) => *places = nibbles,
-            None => places.copy_from_slice(&nibbles[..count / 2]),
-        }
-    });
-    stray == 0
-}
-
-/// A number in each lane, in limbs that may be signed and too wide until they are carried.
-#[derive(Clone, Copy)]
-pub(super) struct Numbers<W>(pub(super) [W; 5]);
-
-impl<W: Words> Numbers<W> {
-    #[inline(always)]
-    pub(super) fn load(vector: &Vector, lane: usize) -> Self {
-        let mut limbs = [W::splat(0); 5];
-        unroll!(i in limbs { limbs[i] = W::load(&vector.0[i][lane..]) });
-        Self(limbs)
-    }
-
-    #[inline(always)]
-    pub(super) fn store(self, vector: &mut Vector, lane: usize) {
-        unroll!(i in limbs { self.0[i].store(&mut vector.0[i][lane..]) });
-    }
-
-    #[inline(always)]
-    fn from_elements(elements: &[Element]) -> Self {
-        Self::from_words(W::load_elements(elements))
-    }
-
-    /// Joins elements' whole bytes with the `nibbles` of their strip, from this `lane` on.
-    #[inline(always)]
-    fn from_source(whole: &[u8], nibbles: u64, lane: usize) -> Self {
-        // A product moves each lane's own nibble to bit 28.
-        const SHIFTS: [u64; LANES] =
-            [1 << 28, 1 << 24, 1 << 20, 1 << 16, 1 << 12, 1 << 8, 1 << 4, 1];
-        let nibble = W::splat(nibbles).times(W::load(&SHIFTS[lane..])).and(W::splat(0xf << 28));
-        let [a, b, c, d] = W::load_spaced(whole, WHOLE_BYTES);
-        Self::from_words([a, b, c, d.and(W::splat(u64::MAX >> 8)).add(nibble.left(28))])
-    }
-
-    #[inline(always)]
-    fn from_words([a, b, c, d]: [W; 4]) -> Self {
-        let mask = W::splat(LIMB_MASK);
-        Self([
-            a.and(mask),
-            a.right(52).add(b.left(12)).and(mask),
-            b.right(40).add(c.left(24)).and(mask),
-            c.right(28).add(d.left(36)).and(mask),
-            d.right(16),
-        ])
-    }
-
-    /// Writes numbers below 2ℓ modulo ℓ.
-    #[inline(always)]
-    fn to_elements(self, elements: &mut [Element]) {
-        let mut less = self;
-        unroll!(i in limbs { less.0[i] = less.0[i].sub(W::splat(ORDER[i])) });
-        let Self(mut limbs) = less.carry();
-        let negative = limbs[4].signed_right(63);
-        unroll!(i in limbs { limbs[i] = limbs[i].add(self.0[i].sub(limbs[i]).and(negative)) });
-        let [a, b, c, d, e] = limbs;
-        let words = [
-            a.add(b.left(52)),
-            b.right(12).add(c.left(40)),
-            c.right(24).add(d.left(28)),
-            d.right(36).add(e.left(16)),
-        ];
-        W::store_elements(words, elements);
-    }
-
-    /// `Σ plus − Σ minus`, brought below 2ℓ.
-    #[inline(always)]
-    fn signed_sum(strip: &[Vector; LINES], lane: usize, terms: &Terms) -> Self {
-        let mut sum = [W::splat(0); 5];
-        for &[mut plus, mut minus] in terms {
-            if plus | minus == 0 {
-                break;
+    with_words!(W => {
+        let mut stray = W::splat(0);
+        for (vector, piece) in vectors.iter().zip(bytes.chunks_exact_mut(capacity)) {
+            let (mut elements, mut nibbles) = ([[0; 4]; LANES], W::splat(0));
+            for lane in (0..LANES).step_by(W::COUNT) {
+                let numbers = Numbers::<W>::load(vector, lane);
+                let top = numbers.0[4].right(40);
+                stray = stray.add(top.and(W::load(&excess[lane..])));
+                nibbles = nibbles.add(top.times(W::load(&shifts[lane..])));
+                numbers.to_elements(&mut elements[lane..]);
             }
-            while plus != 0 {
-                let Self(term) = Self::load(&strip[plus.trailing_zeros() as usize], lane);
-                unroll!(i in limbs { sum[i] = sum[i].add(term[i]) });
-                plus &= plus - 1;
+            // Otherwise the compiler picks the bytes out of the vectors one by one.
+            let elements = std::hint::black_box(&elements);
+            let (whole, rest) = piece.split_at_mut(WHOLE_BYTES * width);
+            let whole = &mut whole[WHOLE_BYTES * start..];
+            if let Some(places) = whole.get_mut(..=LANES * WHOLE_BYTES) {
+                // The next element overwrites the last byte of each.
+                unroll!(lane in [0, 1, 2, 3, 4, 5, 6, 7] {
+                    places[WHOLE_BYTES * lane..][..ELEMENT_BYTES].copy_from_slice(&field::to_bytes(&elements[lane]));
+                });
+            } else {
+                for (place, element) in whole.as_chunks_mut::<WHOLE_BYTES>().0.iter_mut().zip(elements) {
+                    place.copy_from_slice(&field::to_bytes(element)[..WHOLE_BYTES]);
+                }
             }
-            while minus != 0 {
-                let Self(term) = Self::load(&strip[minus.trailing_zeros() as usize], lane);
-                unroll!(i in limbs { sum[i] = sum[i].sub(term[i]) });
-                minus &= minus - 1;
+            let (places, nibbles) = (&mut rest[start / 2..], (nibbles.total() as u32).to_le_bytes());
+            match places.first_chunk_mut() {
+                Some(places) => *places = nibbles,
+                None => places.iter_mut().zip(nibbles).for_each(|(place, byte)| *place = byte),
             }
         }
-        Self(sum).settle()
-    }
-
-    /// Brings a signed sum of up to 128 numbers below 2ℓ.
-    #[inline(always)]
-    pub(super) fn settle(self) -> Self {
-        let Self(mut sum) = self;
-        // The top limb tells how many times ℓ the sum is, to the nearest. One of them is left in.
-        let excess = sum[4].sub(W::splat(1 << 43)).signed_right(44);
-        unroll!(i in [0, 1, 2] {
-            let (low, high) = (W::splat(ORDER[i] % (1 << 26)), W::splat(ORDER[i] >> 26));
-            sum[i] = sum[i].sub(excess.times(low)).sub(excess.times(high).left(26));
-        });
-        sum[4] = sum[4].sub(excess.left(44));
-        Self(sum).carry()
-    }
-
-    /// Leaves the sign in the top limb.
-    #[inline(always)]
-    fn carry(mut self) -> Self {
-        unroll!(i in [0, 1, 2, 3] {
-            self.0[i + 1] = self.0[i + 1].add(self.0[i].signed_right(LIMB_BITS));
-            self.0[i] = self.0[i].and(W::splat(LIMB_MASK));
-        });
-        self
-    }
+        stray.is_zero()
+    })
 }

@@ -1,94 +1,154 @@
-//! Lists of signed sums, which a decode plans once and then runs on each strip.
+//! Sums of lines with small signed multipliers, by additions alone.
 
+use super::bits;
 use super::limbs::{LANES, LINES, Vector};
-use super::rows::Numbers;
+use super::numbers::Numbers;
 use super::words::{Words, with_words};
 
-/// The most terms in a sum, counting one that is taken `n` times as `n`.
-pub(crate) const MAX_SUM_TERMS: usize = 128;
+/// The greatest magnitude of a multiplier.
+pub(crate) const MAX_MULTIPLIER: u16 = 8;
 
-/// Each sum takes one line and some pieces, and sees what the sums before it wrote.
-#[derive(Default)]
-pub(crate) struct Sums {
-    sums: Vec<Sum>,
-    terms: Vec<Term>,
-}
+/// The most numbers below ℓ in a sum that has not been reduced.
+pub(crate) const MAX_SUM_SIZE: u32 = 512;
 
-struct Sum {
-    line: Term,
-    /// Where the result goes.
-    piece: u8,
-    /// How many of `terms` are this sum's, and how many of all its terms are subtracted.
-    terms: u8,
-    subtracted: u8,
-}
+static ZERO: Vector = Vector([[0; LANES]; 5]);
 
+/// A line and its sign, or no line.
 #[derive(Clone, Copy)]
-struct Term {
-    index: u8,
-    /// All ones to subtract. The processor could not guess a branch on a sign.
+pub(super) struct Term {
+    line: u8,
+    /// All ones to subtract.
     flip: i8,
 }
 
 impl Term {
-    fn new(index: usize, sign: i16) -> Self {
-        Self { index: index as u8, flip: (sign >> 15) as i8 }
+    pub(super) const NONE: Self = Self { line: u8::MAX, flip: 0 };
+
+    #[inline(always)]
+    pub(super) fn of(self, strip: &[Vector; LINES]) -> (&Vector, i8) {
+        (strip.get(usize::from(self.line)).unwrap_or(&ZERO), self.flip)
     }
 }
 
-impl Sums {
-    /// Plans `piece = sign · line + Σ multiplier · piece`, for a `sign` of ±1.
-    pub(crate) fn push(
-        &mut self,
-        piece: usize,
-        line: usize,
-        sign: i16,
-        terms: impl Iterator<Item = (usize, i16)>,
-    ) {
-        let line = Term::new(line, sign);
-        if self.sums.is_empty() {
-            self.sums.reserve(LINES);
-            self.terms.reserve(LINES * LINES / 2);
-        }
-        let (start, mut subtracted) = (self.terms.len(), usize::from(line.flip != 0));
-        for (index, multiplier) in terms {
-            let times = usize::from(multiplier.unsigned_abs());
-            self.terms.extend(std::iter::repeat_n(Term::new(index, multiplier), times));
-            subtracted += times * usize::from(multiplier < 0);
-        }
-        let terms = self.terms.len() - start;
-        assert!(terms < MAX_SUM_TERMS, "a longer sum would overflow its limbs");
-        self.sums.push(Sum {
-            line,
-            piece: piece as u8,
-            terms: terms as u8,
-            subtracted: subtracted as u8,
-        });
-    }
+/// The lines to add and the lines to subtract, a bit for each. A line that is taken `n` times is in `n` pairs.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Terms([[u32; 2]; MAX_MULTIPLIER as usize]);
 
-    /// Makes the sums in the first `lanes` positions of a strip. All numbers are below 2ℓ.
-    pub(crate) fn run(&self, lines: &[Vector; LINES], pieces: &mut [Vector; LINES], lanes: usize) {
-        with_words!(W => {
-            let mut rest = &self.terms[..];
-            for sum in &self.sums {
-                let terms = rest.split_off(..usize::from(sum.terms)).unwrap_or_default();
-                let line = usize::from(sum.line.index) % LINES;
-                for lane in (0..lanes.min(LANES)).step_by(W::COUNT) {
-                    // A flipped limb is one less than its negation.
-                    let mut total = Numbers([W::splat(sum.subtracted.into()); 5]);
-                    add_term(&mut total, &lines[line], lane, sum.line);
-                    for &term in terms {
-                        add_term(&mut total, &pieces[usize::from(term.index) % LINES], lane, term);
-                    }
-                    total.settle().store(&mut pieces[usize::from(sum.piece) % LINES], lane);
-                }
+impl Terms {
+    /// Takes the multipliers that have a bit in `among`.
+    #[inline(always)]
+    pub(super) fn new(multipliers: &[i16; LINES], among: u32) -> Self {
+        let mut terms = Self::default();
+        for ([plus, minus], times) in terms.0.iter_mut().zip(0_i16..) {
+            for (line, &multiplier) in multipliers.iter().enumerate() {
+                *plus |= u32::from(multiplier > times) << line;
+                *minus |= u32::from(multiplier < -times) << line;
             }
-        });
+            (*plus, *minus) = (*plus & among, *minus & among);
+            if *plus | *minus == 0 {
+                break;
+            }
+        }
+        terms
+    }
+
+    /// Takes one term out. [`sum`](Self::sum) adds two such without a branch on their signs, which
+    /// the processor could not guess, and many sums have no more.
+    #[inline(always)]
+    pub(super) fn pop(&mut self) -> Term {
+        let last = self.0.iter_mut().take_while(|pair| **pair != [0; 2]).last();
+        let Some([plus, minus]) = last else { return Term::NONE };
+        let line = (*plus | *minus).trailing_zeros();
+        let flip = -((*minus >> line & 1) as i8);
+        (*plus, *minus) = (*plus & !(1 << line), *minus & !(1 << line));
+        Term { line: line as u8, flip }
+    }
+
+    /// The `first` two terms and these, not reduced. Entry `n` is for the lanes from `n · W::COUNT` on.
+    #[inline(always)]
+    pub(super) fn sum<W: Words>(
+        &self,
+        first: [(&Vector, i8); 2],
+        strip: &[Vector; LINES],
+    ) -> [Numbers<W>; LANES] {
+        // A flipped limb is one less than its negation.
+        let mut sums = [Numbers([W::splat(-(first[0].1 + first[1].1) as u64); 5]); LANES];
+        macro_rules! take {
+            ($vector:expr, |$sum:ident, $limb:ident| $new:expr) => {
+                for (part, Numbers(sums)) in sums[..LANES / W::COUNT].iter_mut().enumerate() {
+                    let Numbers(limbs) = Numbers::<W>::load($vector, part * W::COUNT);
+                    unroll!(i in limbs {
+                        let ($sum, $limb) = (sums[i], limbs[i]);
+                        sums[i] = $new;
+                    });
+                }
+            };
+        }
+        for (vector, flip) in first {
+            take!(vector, |sum, limb| sum.add(limb.xor(W::splat(flip as u64))));
+        }
+        for &[plus, minus] in self.0.iter().take_while(|pair| **pair != [0; 2]) {
+            for line in bits(plus) {
+                take!(&strip[line], |sum, limb| sum.add(limb));
+            }
+            for line in bits(minus) {
+                take!(&strip[line], |sum, limb| sum.sub(limb));
+            }
+        }
+        sums
     }
 }
 
-#[inline(always)]
-fn add_term<W: Words>(Numbers(sum): &mut Numbers<W>, vector: &Vector, lane: usize, term: Term) {
-    let (Numbers(limbs), flip) = (Numbers::<W>::load(vector, lane), W::splat(term.flip as u64));
-    unroll!(i in limbs { sum[i] = sum[i].add(limbs[i].xor(flip)) });
+/// One step of a substitution: `piece = ± line − Σ ± multiplier · piece`, with the same sign twice.
+pub(crate) struct Step {
+    piece: u8,
+    /// Whether the result is left for a later step to reduce.
+    is_lazy: bool,
+    first: [Term; 2],
+    others: Terms,
+}
+
+impl Step {
+    /// Takes a `sign` of ±1, and the multipliers that have a bit in `among`.
+    #[inline(always)]
+    pub(crate) fn new(
+        piece: usize,
+        (line, sign): (usize, i16),
+        multipliers: &[i16; LINES],
+        among: u32,
+        is_lazy: bool,
+    ) -> Self {
+        let mut others = Terms::new(&multipliers.map(|value| value.wrapping_mul(-sign)), among);
+        let first = [Term { line: line as u8, flip: (sign >> 15) as i8 }, others.pop()];
+        Self { piece: piece as u8, is_lazy, first, others }
+    }
+}
+
+/// Makes the steps in the first `lanes` positions of a strip. Those that are not lazy give numbers below ℓ.
+pub(crate) fn substitute(
+    steps: &[Step],
+    lines: &[Vector; LINES],
+    pieces: &mut [Vector; LINES],
+    lanes: usize,
+) {
+    with_words!(W => for step in steps {
+        let sums = step.others.sum::<W>([step.first[0].of(lines), step.first[1].of(pieces)], pieces);
+        let piece = &mut pieces[usize::from(step.piece) % LINES];
+        unroll!(part in [0, 1, 2, 3, 4, 5, 6, 7] { if part * W::COUNT < lanes.min(LANES) {
+            if step.is_lazy { sums[part] } else { sums[part].reduce() }.store(piece, part * W::COUNT);
+        } });
+    });
+}
+
+/// Copies the first `lanes` numbers of each vector to its place among the `pieces`, and brings them below ℓ.
+pub(crate) fn place_reduced<'a>(
+    vectors: impl Iterator<Item = (usize, &'a Vector)>,
+    pieces: &mut [Vector; LINES],
+    lanes: usize,
+) {
+    with_words!(W => for (piece, vector) in vectors {
+        for lane in (0..lanes.min(LANES)).step_by(W::COUNT) {
+            Numbers::<W>::load(vector, lane).below_order().store(&mut pieces[piece], lane);
+        }
+    });
 }

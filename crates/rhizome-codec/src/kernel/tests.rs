@@ -275,8 +275,41 @@ fn signed_sums_match_dalek() {
 }
 
 #[test]
+fn the_largest_sums_reduce_to_canonical_numbers() {
+    let rng = &mut StdRng::seed_from_u64(11);
+    for (values, kernel) in
+        cases(LINES * LANES, rng).iter().flat_map(|v| Kernel::available().map(move |k| (v, k)))
+    {
+        kernel.select();
+        let mut lines = Lines::default();
+        lines.extend_to(LANES);
+        elements(values).chunks(LANES).enumerate().for_each(|(line, row)| lines.load(line, row));
+        let most = MAX_MULTIPLIER as i16;
+        let random = std::array::from_fn(|_| rng.random_range(-most..=most));
+        for (by, sign) in [[most; LINES], [-most; LINES], random].iter().zip([-1, 1, -1]) {
+            // Piece 0 becomes a lazy sum of 249 numbers. Piece 1 takes that twice, and then one more.
+            let mut twice = [0; LINES];
+            twice[0] = 2;
+            let steps =
+                [Step::new(0, (0, sign), by, !1, true), Step::new(1, (1, -1), &twice, 1, false)];
+            let mut pieces = lines.clone();
+            substitute(&steps, lines.strip(0), pieces.strip_mut(0), LANES);
+            for lane in 0..LANES {
+                let term = |line: usize, by: i16| {
+                    field::to_scalar(&field::from_integer(by.into())) * values[line * LANES + lane]
+                };
+                let others: Scalar = (1..LINES).map(|line| term(line, -sign * by[line])).sum();
+                let lazy = term(0, sign) + others;
+                let expected = Limbs::from_scalar(&(lazy + lazy - term(1, 1)));
+                assert_eq!(pieces.get(1, lane).0, expected.0, "{kernel:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn weighted_sums_match_dalek() {
-    const ROWS: usize = 32;
+    const ROWS: usize = 512;
     const WIDTH: usize = 3;
     let (rng, most) = (&mut StdRng::seed_from_u64(5), (1_i64 << 61) / ROWS as i64 - 1);
     for values in cases(ROWS * WIDTH, rng) {

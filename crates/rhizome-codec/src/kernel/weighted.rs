@@ -4,52 +4,73 @@ use super::prefetch;
 use super::words::{Words, with_words};
 use crate::field::{self, Element};
 
-/// A word is multiplied in three parts and a weight in two, which leaves each product room to be
-/// added up.
-const WORD_PART_BITS: u32 = 22;
-const WEIGHT_PART_BITS: u32 = 25;
-/// Each row is fetched two cache lines ahead.
-const AHEAD: usize = 16;
+/// A word is multiplied in halves and a weight in two parts of at most this size, so that
+/// [`AT_ONCE`] products add up in 64 bits.
+const WEIGHT_PART_BITS: u32 = 26;
+const AT_ONCE: usize = 64;
+/// The words of two elements fill a cache line, and each row is fetched two lines ahead.
+const WORDS: usize = 8;
+const AHEAD: usize = 2;
 
-/// `Σ weight · row`, for at most 2^16 terms. Each weight must be within ±2^56, and their magnitudes
-/// must add up to less than 2^61. A row shorter than `width` counts as padded with zeros.
-pub(crate) fn weighted_sum(width: usize, terms: &[(i64, &[Element])]) -> Vec<Element> {
-    let mut sum = Vec::with_capacity(width + 1);
-    with_words!(W => for first in (0..width).step_by(2) {
-        let mut columns = [[0; 4]; 2];
-        for (vector, columns) in columns.as_flattened_mut().chunks_mut(W::COUNT).enumerate() {
-            sum_words::<W>(terms, 4 * first + vector * W::COUNT, columns);
-        }
-        sum.extend(columns.map(field::reduce));
-    });
-    sum.truncate(width);
-    sum
+/// A row and its weight.
+struct Term<'a> {
+    lines: &'a [[u64; WORDS]],
+    /// The last element of an odd width.
+    last: [u64; WORDS],
+    /// The parts of the weight's magnitude, and all ones if it is negative.
+    parts: [u64; 2],
+    flip: u64,
 }
 
-/// Adds the weighted words from `start` on to the `columns`, one for each lane.
-#[inline(always)]
-fn sum_words<W: Words>(terms: &[(i64, &[Element])], start: usize, columns: &mut [i128]) {
-    let (mut sums, mask) = ([[W::splat(0); 2]; 3], W::splat((1 << WORD_PART_BITS) - 1));
-    for &(weight, row) in terms {
-        let rest = row.as_flattened().get(start..).unwrap_or_default();
-        prefetch(rest.get(AHEAD..=AHEAD).unwrap_or_default());
-        let words = if rest.len() >= W::COUNT {
-            W::load(rest)
-        } else {
-            W::load(&std::array::from_fn::<_, 8, _>(|at| rest.get(at).copied().unwrap_or(0)))
-        };
-        let low = W::splat(weight as u64 % (1 << WEIGHT_PART_BITS));
-        let high = W::splat((weight >> WEIGHT_PART_BITS) as u64);
-        unroll!(i in [0, 1, 2] {
-            let part = words.right(i as u32 * WORD_PART_BITS).and(mask);
-            sums[i] = [sums[i][0].add(part.times(low)), sums[i][1].add(part.times(high))];
+/// `Σ weight · row`. Each weight must be below 2^52 in magnitude, and together they must be at most
+/// 2^61. A row shorter than `width` counts as padded with zeros.
+pub(crate) fn weighted_sum(width: usize, terms: &[(i64, &[Element])]) -> Vec<Element> {
+    // A flipped word is 2^64 − 1 less the word.
+    let flipped: i128 = terms.iter().map(|&(weight, _)| i128::from(weight.min(0))).sum();
+    let mut columns = vec![[flipped * i128::from(u64::MAX); WORDS]; width.div_ceil(2)];
+    let mut some = Vec::with_capacity(terms.len().min(AT_ONCE));
+    for terms in terms.chunks(AT_ONCE) {
+        some.clear();
+        for &(weight, row) in terms {
+            let (size, (lines, rest)) = (weight.unsigned_abs(), row.as_flattened().as_chunks());
+            prefetch(lines.get(..AHEAD).unwrap_or_default());
+            let last = std::array::from_fn(|at| rest.get(at).copied().unwrap_or(0));
+            let parts = [size % (1 << WEIGHT_PART_BITS), size >> WEIGHT_PART_BITS];
+            some.push(Term { lines, last, parts, flip: (weight >> 63) as u64 });
+        }
+        with_words!(W => for (line, columns) in columns.iter_mut().enumerate() {
+            add_line::<W>(&some, line, columns);
         });
     }
-    unroll!(i in [0, 1, 2] { unroll!(j in [0, 1] {
-        let (mut lanes, shift) = ([0; 8], i as u32 * WORD_PART_BITS + j as u32 * WEIGHT_PART_BITS);
-        sums[i][j].store(&mut lanes);
+    columns.as_flattened().as_chunks().0[..width].iter().copied().map(field::reduce).collect()
+}
+
+/// Adds the weighted words of one cache line to their `columns`.
+#[inline(always)]
+fn add_line<W: Words>(terms: &[Term<'_>], line: usize, columns: &mut [i128; WORDS]) {
+    let mut sums = [[[W::splat(0); 2]; 2]; WORDS];
+    for term in terms {
+        let words = match term.lines.get(line) {
+            Some(words) => words,
+            None if line == term.lines.len() => &term.last,
+            None => &[0; WORDS],
+        };
+        prefetch(term.lines.get(line + AHEAD).map_or(&[], |words| &words[..1]));
+        for (part, sums) in sums[..WORDS / W::COUNT].iter_mut().enumerate() {
+            let words = W::load(&words[part * W::COUNT..]).xor(W::splat(term.flip));
+            unroll!(i in [0, 1] { unroll!(j in [0, 1] {
+                let product = words.right(32 * i as u32).unsigned_times(W::splat(term.parts[j]));
+                sums[i][j] = sums[i][j].add(product);
+            }); });
+        }
+    }
+    unroll!(i in [0, 1] { unroll!(j in [0, 1] {
+        let (mut lanes, shift) = ([0; WORDS], 32 * i as u32 + j as u32 * WEIGHT_PART_BITS);
+        for (part, sums) in sums[..WORDS / W::COUNT].iter().enumerate() {
+            sums[i][j].store(&mut lanes[part * W::COUNT..]);
+        }
         for (column, lane) in columns.iter_mut().zip(lanes) {
-            *column += i128::from(lane as i64) << shift;
+            *column += i128::from(lane) << shift;
         }
     }); });
 }

@@ -58,6 +58,19 @@ pub(super) trait Words: Copy {
     /// The product of the low halves, read as signed.
     fn times(self, other: Self) -> Self;
 
+    /// The product of the low halves, read as unsigned.
+    fn unsigned_times(self, other: Self) -> Self;
+    /// Whether all words are.
+    fn is_zero(self) -> bool;
+
+    /// The sum of the words.
+    #[inline(always)]
+    fn total(self) -> u64 {
+        let mut words = [0; 8];
+        self.store(&mut words);
+        words.into_iter().fold(0, u64::wrapping_add)
+    }
+
     /// A shift that keeps the sign.
     #[inline(always)]
     fn signed_right(self, bits: u32) -> Self {
@@ -89,6 +102,8 @@ impl Words for u64 {
         left(self, bits: u32) -> Self = self << bits;
         right(self, bits: u32) -> Self = self >> bits;
         times(self, other: Self) -> Self = (i64::from(self as i32) * i64::from(other as i32)) as u64;
+        unsigned_times(self, other: Self) -> Self = u64::from(self as u32) * u64::from(other as u32);
+        is_zero(self) -> bool = self == 0;
     }
 }
 
@@ -154,6 +169,8 @@ impl Words for Avx2 {
         left(self, bits: u32) -> Self = Self(detected!(_mm256_sllv_epi64(self.0, Self::splat(bits.into()).0)));
         right(self, bits: u32) -> Self = Self(detected!(_mm256_srlv_epi64(self.0, Self::splat(bits.into()).0)));
         times(self, other: Self) -> Self = Self(detected!(_mm256_mul_epi32(self.0, other.0)));
+        unsigned_times(self, other: Self) -> Self = Self(detected!(_mm256_mul_epu32(self.0, other.0)));
+        is_zero(self) -> bool = detected!(_mm256_testz_si256(self.0, self.0)) == 1;
     }
 }
 
@@ -214,5 +231,7 @@ impl Words for Avx512 {
         right(self, bits: u32) -> Self = Self(detected!(_mm512_srlv_epi64(self.0, Self::splat(bits.into()).0)));
         signed_right(self, bits: u32) -> Self = Self(detected!(_mm512_srav_epi64(self.0, Self::splat(bits.into()).0)));
         times(self, other: Self) -> Self = Self(detected!(_mm512_mul_epi32(self.0, other.0)));
+        unsigned_times(self, other: Self) -> Self = Self(detected!(_mm512_mul_epu32(self.0, other.0)));
+        is_zero(self) -> bool = detected!(_mm512_test_epi64_mask(self.0, self.0)) == 0;
     }
 }

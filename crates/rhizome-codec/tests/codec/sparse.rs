@@ -86,13 +86,13 @@ fn any_mix_of_singles_pairs_stairs_and_heavier_rows_decodes() {
 fn chains_that_multiply_a_root_at_each_step_and_the_heaviest_rows_decode() {
     let rng = &mut rng(1);
     for (factor, last) in
-        [2, -2, 16, 39, 40].into_iter().flat_map(|by| [(by, 3), (by, -126), (by, 128)])
+        [1, -1, 2, -2, 8, 9].into_iter().flat_map(|by| [(by, 1), (by, -4), (by, 8), (by, 128)])
     {
         let mut rows = vec![[0; 32]; 32];
         for (at, row) in rows[..31].iter_mut().enumerate() {
             (row[at], row[at + 1]) = (factor, 1);
         }
-        (rows[31][1], rows[31][31]) = (last, 1);
+        rows[31][1..].fill(last);
         assert_decodes(&completed(&rows, 32, rng), 5, rng);
     }
 }
