@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use rhizome_codec::{Geometry, Share, make_parity};
+use rhizome_codec::{Format, Geometry, Share, make_parity};
 use rhizome_mesh::backend::Signatures;
 use rhizome_mesh::wire::{
     Advert, Advertised, Backlist, Bulletin, BulletinRequest, Bundle, Canvass, EPOCH_PAGE, Feedback,
@@ -92,6 +92,46 @@ fn a_header_with_a_signer_is_no_longer_than_the_longest_without() {
         assert_eq!(SignedHeader::parse(longest.as_bytes()), Ok(longest));
     }
     assert!(SignedHeader::parse(with(true, 97).as_bytes()).is_err());
+}
+
+#[test]
+fn a_header_names_its_format_and_the_first_is_as_it_always_was() {
+    let usual = header().fields().clone();
+    let geometry = Geometry::new(8 << 20, 45).unwrap().in_format(Format::Compact);
+    let compact = Header { geometry, ..usual }.sign::<Ristretto>(&producer());
+    assert_eq!(
+        [&header().as_bytes()[84..86], &compact.as_bytes()[84..86]],
+        [[0x80, 42], [0x82, 45]]
+    );
+    assert_eq!(SignedHeader::parse(compact.as_bytes()), Ok(compact));
+}
+
+#[test]
+fn a_pieces_head_is_short_whenever_its_fields_allow() {
+    let usual = PieceHead::new(Format::Compact, Height(7), 3, manifest().binding(&[5; 32]));
+    let lines =
+        format!("short piece:\n  {};", hex::encode(Frame::Piece(usual, &[0xee; 4]).to_vec()));
+    assert!(PROTOCOL.contains(&lines), "docs/protocol.md lacks\n{lines}");
+    let most = PieceHead {
+        height: Height((1 << 20) - 1),
+        generation: 4095,
+        left: 63,
+        last_run: true,
+        ..usual
+    };
+    for (head, len) in [
+        (most, 11),
+        (PieceHead { height: Height(1 << 20), ..most }, 14),
+        (PieceHead { height: Height(u64::MAX), ..most }, 19),
+        (PieceHead { generation: 4096, ..usual }, 12),
+        (PieceHead { left: 64, ..usual }, 12),
+    ] {
+        let frame = Frame::Piece(head, &[0xee]).to_vec();
+        assert_eq!((head.encoded_len(), frame.len()), (len, len + 1));
+        let read = PieceHead { is_short: len == 11, ..head };
+        assert_eq!(Frame::parse(&frame), Ok(Frame::Piece(read, &[0xee])));
+        assert!(!Bundle::default().push(&frame));
+    }
 }
 
 /// That of generation 3, in a group of three.

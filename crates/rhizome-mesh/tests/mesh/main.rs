@@ -2,6 +2,7 @@
 #![cfg(test)]
 
 mod beat;
+mod formats;
 mod partial_relays;
 mod replies;
 mod spares;

@@ -3,7 +3,7 @@
 mod abuse;
 mod hostile;
 mod limits;
-mod net;
+pub mod net;
 mod random;
 
 use bytes::Bytes;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
+use rhizome_codec::{Format, MAX_WIDTH, POINT_BYTES};
 use rhizome_mesh::wire::{Frame, frames_in};
 use rhizome_mesh::{
     Block, BlockHash, BlockName, Config, Equivocation, Event, Height, Member, Mesh, Recovered,
@@ -61,6 +62,10 @@ pub struct Setup {
     /// Each node's ceiling, up and down.
     pub mbit: u32,
     pub retain_blocks: usize,
+    /// The format of the producers' blocks, if not the default.
+    pub format: Option<Format>,
+    /// The most generators that a producer's entry has.
+    pub generators: usize,
 }
 
 pub const USUAL: Setup = Setup {
@@ -73,6 +78,8 @@ pub const USUAL: Setup = Setup {
     far_line_mbit: None,
     mbit: 300,
     retain_blocks: 8,
+    format: None,
+    generators: MAX_WIDTH,
 };
 
 pub struct Net {
@@ -104,7 +111,10 @@ impl Net {
             PRODUCER | OTHER => Member::producer(&identity(node), address(node), mtu).unwrap(),
             _ => Member::relay(&identity(node), address(node)),
         };
-        let members = (0..NODES).map(member).collect();
+        let mut members: Vec<_> = (0..NODES).map(member).collect();
+        members
+            .iter_mut()
+            .for_each(|member| member.generators.truncate(setup.generators * POINT_BYTES));
         let roster = Arc::new(Roster::new("test", mtu, 8 << 20, Schedule::Any, members).unwrap());
         let (hosts, rng) =
             ((0..NODES).map(|_| Host::default()).collect(), SmallRng::seed_from_u64(setup.seed));
@@ -137,12 +147,15 @@ impl Net {
             ..Recovered::default()
         };
         let ceiling = self.setup.far_ceiling_mbit.filter(|_| node == FAR);
-        let config = Config {
+        let mut config = Config {
             uplink_mbit: Some(self.setup.mbit),
             downlink_mbit: ceiling.or(Some(self.setup.mbit)),
             retain_blocks: self.setup.retain_blocks,
             ..config(node, &self.roster)
         };
+        if let Some(format) = self.setup.format {
+            config.tuning.preview.format = format == Format::Compact;
+        }
         let mut mesh = Mesh::new(now, config, recovered, self.rng.random()).unwrap();
         mesh.set_position(now, Height(1));
         mesh
