@@ -168,9 +168,14 @@ async fn format_10_opens_whole() {
 }
 
 #[tokio::test]
-async fn blocks_of_formats_5_to_10_are_served_to_a_node_with_an_empty_disk() {
+async fn format_11_opens_whole() {
+    opens_whole("11", 11, Origin::Own).await;
+}
+
+#[tokio::test]
+async fn blocks_of_formats_5_to_11_are_served_to_a_node_with_an_empty_disk() {
     tokio::join!(is_served("5"), is_served("6"), is_served("7"));
-    tokio::join!(is_served("8"), is_served("9"), is_served("10"));
+    tokio::join!(is_served("8"), is_served("9"), is_served("10"), is_served("11"));
 }
 
 #[tokio::test]

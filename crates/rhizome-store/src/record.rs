@@ -51,6 +51,8 @@ pub struct Start {
     pub word: u64,
     /// The key may have signed something that neither of those covers.
     pub is_outdated: bool,
+    /// The number and nonce of the claim that the word covers, until this disk has made a claim above it.
+    pub covered: Option<(u64, [u8; 16])>,
 }
 
 /// Something that must not be forgotten.
@@ -223,6 +225,11 @@ impl Record {
                 slot.put_u64_le(start.signed);
                 slot.put_u64_le(start.word);
                 slot.put_u8(start.is_outdated.into());
+                if let Some((number, nonce)) = &start.covered {
+                    slot.put_u8(1);
+                    slot.put_u64_le(*number);
+                    slot.put_slice(nonce);
+                }
             }
             Fact::CutOff(CutOff { key, reason, bad_pieces }) => {
                 slot.put_u8(4);
@@ -262,30 +269,35 @@ impl Record {
             2 => Fact::Gap { from: number(body)?, to: number(body)? },
             3 => Fact::Signed(header(body)?),
             4 => Fact::CutOff(CutOff {
-                key: array(body)?.into(),
+                key: array::<32>(body)?.into(),
                 bad_pieces: body.try_get_u32_le().ok()?,
                 reason: str::from_utf8(tail(body)?).ok()?.to_owned(),
             }),
             10 => Fact::Rival(header(body)?),
             11 => Fact::Disputed {
                 height: number(body)?,
-                hashes: [array(body)?.into(), array(body)?.into()],
+                hashes: [array::<32>(body)?.into(), array::<32>(body)?.into()],
             },
             12 => Fact::Promoted(header(body)?),
             13 => Fact::Retired,
             25 => Fact::Streamed,
             24 => Fact::Started(Start {
                 number: number(body)?,
-                nonce: body.split_off(..16)?.try_into().ok()?,
+                nonce: array(body)?,
                 signed: number(body)?,
                 word: number(body)?,
                 is_outdated: body.try_get_u8().ok()? != 0,
+                // Formats before 11 have zeros here.
+                covered: match body.try_get_u8().ok()? {
+                    0 => None,
+                    _ => Some((number(body)?, array(body)?)),
+                },
             }),
             14 => Fact::Inherited(header(body)?),
             15 => Fact::Disinherited { height: number(body)? },
             16 => Fact::Confirmed(BlockName {
                 height: Height(number(body)?),
-                hash: array(body)?.into(),
+                hash: array::<32>(body)?.into(),
             }),
             32 => Fact::Conflicting(header(body)?),
             33 => Fact::Conflict { height: number(body)? },
@@ -295,7 +307,7 @@ impl Record {
                 pages: body.try_get_u32_le().ok()?,
                 bytes: Bytes::copy_from_slice(tail(body)?),
             },
-            5 => Fact::Lifted { key: array(body)?.into() },
+            5 => Fact::Lifted { key: array::<32>(body)?.into() },
             // Kind 6 is taken: 0.2.0 wrote it for heights that it called skipped.
             7 => Fact::Pruned { height: number(body)? },
             _ => Fact::Unknown(Bytes::copy_from_slice(kind_and_fields)),
@@ -337,7 +349,7 @@ impl Label {
     const CHECKSUM_KEY: &[u8; 32] = b"rhizome v1 data directory label.";
 
     /// The format that this release writes. It [migrates](super::migration) earlier ones.
-    pub const FORMAT: u32 = 10;
+    pub const FORMAT: u32 = 11;
 
     pub fn new(network: [u8; 32], key: PublicKey) -> Self {
         Self { format: Self::FORMAT, network, key, origin: Origin::Own, log_id: [0; _] }
@@ -366,7 +378,7 @@ impl Label {
         Some(Self {
             format: body.try_get_u32_le().ok()?,
             network: array(body)?,
-            key: array(body)?.into(),
+            key: array::<32>(body)?.into(),
             origin: match body.try_get_u8().ok()? {
                 0 => Origin::Own,
                 1 => Origin::Juries,
@@ -396,7 +408,7 @@ fn header(body: &mut &[u8]) -> Option<Header> {
         height: number(body)?,
         previous: number(body)?,
         size: number(body)?.try_into().ok()?,
-        hash: array(body)?.into(),
+        hash: array::<32>(body)?.into(),
         signed: Bytes::copy_from_slice(tail(body)?),
     })
 }
@@ -405,8 +417,8 @@ fn number(body: &mut &[u8]) -> Option<u64> {
     body.try_get_u64_le().ok()
 }
 
-fn array(body: &mut &[u8]) -> Option<[u8; 32]> {
-    body.split_off(..32)?.try_into().ok()
+fn array<const N: usize>(body: &mut &[u8]) -> Option<[u8; N]> {
+    body.split_off(..N)?.try_into().ok()
 }
 
 fn tail<'a>(body: &mut &'a [u8]) -> Option<&'a [u8]> {

@@ -484,9 +484,7 @@ fn a_word_that_is_too_low_frees_no_unconfirmed_height() {
     assert_height_1_is_not_signed_again(|_| Disk::default());
 }
 
-/// Open: see `journal/bugs/na1-restart-undoes-a-fresh-word.md`.
 #[test]
-#[should_panic = "it needs the word again"]
 fn a_word_that_no_quorum_has_heard_of_outlasts_a_restart() {
     let mut net = FOUR.running(1);
     assert_eq!(put(&mut net, 0, 1), Ok(()));
@@ -500,6 +498,26 @@ fn a_word_that_no_quorum_has_heard_of_outlasts_a_restart() {
     cut_off(&mut net, []);
     net.run(20_000);
     assert!(!net.is_outdated(0), "it needs the word again");
+    assert_eq!(put(&mut net, 0, 2), Ok(()));
+}
+
+#[test]
+fn a_copy_of_that_disk_is_outdated_once_the_original_has_taken_over() {
+    let mut net = FOUR.running(1);
+    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    net.nodes[0].disk = Disk::default();
+    net.start(0);
+    assert!(net.run_until(20_000, |net| net.is_outdated(0)));
+    cut_off(&mut net, [0]);
+    net.vouch(0, 1);
+    net.run(3000);
+    let backup = net.nodes[0].disk.clone();
+    cut_off(&mut net, []);
+    assert!(net.run_until(20_000, |net| net.is_ready(0)));
+    net.nodes[0].disk = backup;
+    net.start(0);
+    assert!(net.run_until(20_000, |net| net.is_ready(0)));
+    assert_eq!(put(&mut net, 0, 2).unwrap_err(), "Outdated");
 }
 
 #[test]

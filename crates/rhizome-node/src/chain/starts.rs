@@ -11,7 +11,7 @@
 //! Invariants:
 //! - A claim is synced before it is presented, and a claim that was heard is never saved as this disk's. So only
 //!   another process with this key can make a proof, and a sound disk needs no word.
-//! - The word is synced with the first claim that follows it.
+//! - The word is synced with the claim that it covers, and covers no later one. So a restart goes on taking over.
 //!
 //! `journal/numbered-starts.md` says what breaks without each rule.
 
@@ -56,14 +56,16 @@ pub(super) struct Starts {
 
 impl Starts {
     pub fn new(nonce: Nonce, saved: Start) -> Starts {
-        let claim = Claim { number: saved.number, nonce: saved.nonce };
+        let covered = saved.covered.filter(|_| !saved.is_outdated);
+        let (number, saved_nonce) = covered.unwrap_or((saved.number, saved.nonce));
+        let claim = Claim { number, nonce: saved_nonce };
         Starts {
             nonce,
             stage: if saved.is_outdated { Stage::Outdated } else { Stage::First },
             claim,
             seen: claim,
             votes: BTreeSet::new(),
-            is_taking_over: false,
+            is_taking_over: covered.is_some(),
             is_overridden: false,
             signed_here: Height::ZERO,
             record: saved,
@@ -97,7 +99,8 @@ impl Starts {
     }
 
     pub fn is_word_synced(&self) -> bool {
-        self.record.word == self.synced.word && !self.is_saving
+        let word = |start: Start| (start.word, start.covered);
+        word(self.record) == word(self.synced) && !self.is_saving
     }
 
     /// The claim of the present round, unless that waits for the disk.
@@ -161,13 +164,15 @@ impl Starts {
         let (number, nonce) = (self.claim.number.saturating_add(1), self.nonce);
         self.claim = Claim { number, nonce };
         self.seen = self.seen.max(self.claim);
-        self.record = Start { number, nonce, is_outdated: false, ..self.record };
+        self.record = Start { number, nonce, covered: None, ..self.record };
     }
 
     /// Takes the word. A process that takes over waits for its rounds, if a quorum `has_answered` it before.
     pub fn vouch(&mut self, word: Height, has_answered: bool) {
         if self.is_outdated() {
             (self.stage, self.claim, self.is_taking_over) = (Stage::First, self.seen, true);
+            self.record.is_outdated = false;
+            self.record.covered = Some((self.seen.number, self.seen.nonce));
         }
         self.is_overridden |= !(self.is_taking_over && has_answered);
         self.record.word = word.0;
@@ -176,7 +181,7 @@ impl Starts {
     /// Takes the word at a producer that asks no witnesses, and so wins no rounds.
     pub fn vouch_alone(&mut self, word: Height) {
         self.vouch(word, false);
-        self.record.is_outdated = false;
+        self.record.covered = None;
     }
 
     /// The record for the log, if it has changed. The next comes only after [`handle_saved`](Self::handle_saved).
@@ -211,6 +216,6 @@ impl Starts {
         }
         (self.stage, self.is_taking_over, self.is_overridden) = (Stage::Outdated, false, false);
         self.votes.clear();
-        self.record.is_outdated = true;
+        (self.record.is_outdated, self.record.covered) = (true, None);
     }
 }

@@ -4,7 +4,7 @@
 # The nodes deliver the blocks "block 1" to "block 6", and keep the last four. A later binary then opens the
 # directories once. The folders here came from these commits:
 #   1: 299696c8   3: b20fbf1   4: 58de0dd9   5: d93c17f   6: 9de79311   7: 6785ae70   8: 77238ca7
-#   9: 970251a5   10: becc1b65   5-6: d93c17f, then 9de79311
+#   9: 970251a5   10: becc1b65   11: the one that added it   5-6: d93c17f, then 9de79311
 set -euo pipefail
 out=$1 work=$(mktemp -d) pids=()
 trap 'kill "${pids[@]}" 2>/dev/null || true; rm -rf "$work"' EXIT

@@ -22,7 +22,13 @@ fn claims_outlast_a_loss_of_power_and_a_failed_read_is_not_taken_for_none() {
 #[test]
 fn the_last_start_and_the_highest_signature_outlast_pruning_and_the_logs_history() {
     let (disk, store) = delivered([]);
-    let start = Start { number: 7, nonce: [3; 16], word: 1, ..Start::default() };
+    let start = Start {
+        number: 7,
+        nonce: [3; 16],
+        word: 1,
+        covered: Some((9, [4; 16])),
+        ..Start::default()
+    };
     store.record(|changes| changes.start(start)).unwrap();
     let block = TestBlock::at(2);
     store.sign(&block.header, &block.bytes).unwrap();
