@@ -10,6 +10,16 @@ const PARITY: usize = MAX_PARITY;
 const RUNS: usize = 40;
 
 pub fn report(block: &Block, rng: &mut StdRng) -> Outcome {
+    // The portable kernel leaves parity to the same library as AVX2.
+    for kernel in Kernel::available().skip(usize::from(Kernel::available().count() > 1)) {
+        kernel.select();
+        print!("\n{}: ", kernel.name());
+        report_kernel(block, rng)?;
+    }
+    Ok(())
+}
+
+fn report_kernel(block: &Block, rng: &mut StdRng) -> Outcome {
     let geometry = Geometry::new(BLOCK_LEN, block.width)?.with_parity(PARITY)?;
     let source = |generation, chunk: &[u8]| {
         Source::from_bytes(chunk, geometry.pieces(generation), block.width)
@@ -29,11 +39,11 @@ pub fn report(block: &Block, rng: &mut StdRng) -> Outcome {
     }
     all.extend(parity.into_iter().map(|chunk| Share { chunk, note: Vec::new() }));
     println!(
-        "\n{PARITY} parity generations in ms: {making:.2} to make, after {preparing:.1} for the tables"
+        "{PARITY} parity generations in ms: {making:.2} to make, after {preparing:.1} for the tables"
     );
 
     println!("{:>8}{:>10}{:>10}", "missing", "restore", "check");
-    for missing in [1, 8, 16, 32, PARITY] {
+    for missing in [1, 4, 8, 16, 24, 32, PARITY] {
         let (mut restoring, mut checking) = (f64::MAX, f64::MAX);
         for _ in 0..RUNS {
             let mut held: Vec<_> = all.iter().cloned().map(Some).collect();
