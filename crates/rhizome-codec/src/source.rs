@@ -1,12 +1,16 @@
 //! One generation in the clear, as rows of field elements.
 
+use std::cell::LazyCell;
+
 use rand::Rng;
 
 use crate::field::{self, Element};
 use crate::geometry::piece_capacity;
 use crate::kernel::{Lines, prefetch};
 use crate::row::PooledRow;
-use crate::{Coefficients, Combination, GENERATION_PIECES, MAX_WIDTH, Piece, payloads};
+use crate::{
+    Coefficients, Combination, GENERATION_PIECES, MAX_WIDTH, Piece, packing, payload_len, payloads,
+};
 
 /// Whole bytes in an element. The piece's last bytes fill the four bits above them, two elements
 /// to a byte, so that packing is a copy and not a shift.
@@ -77,20 +81,32 @@ impl Source {
                 == *piece.0.payload
     }
 
-    /// Like [`matches`](Self::matches), but straight from the generation's bytes, and several times
-    /// as fast. Gives nothing unless the piece's coefficients are as small as a source's own.
+    /// Whether each piece of a run [`matches`](Self::matches) the generation with these bytes. Pieces whose
+    /// coefficients are as small as a source's own are made again together, which is several times as fast.
     ///
     /// # Panics
-    /// If the bytes do not fit a generation of the piece's shape.
-    pub fn bytes_match(bytes: &[u8], piece: &Piece) -> Option<bool> {
-        let (coefficients, pieces, width) =
-            (piece.0.coefficients, piece.0.pieces, piece.0.payload.len());
-        let combination = Combination { multipliers: *coefficients.as_array(), coefficients };
-        let write =
-            |out: &mut [u8]| Self::write_payloads(bytes, pieces, width, &[combination], &mut [out]);
-        combination
-            .is_small()
-            .then(|| Piece::combined(&combination, pieces, width, write) == *piece)
+    /// As [`from_bytes`](Self::from_bytes) does.
+    pub fn bytes_match(bytes: &[u8], pieces: usize, width: usize, run: &[&Piece]) -> Vec<bool> {
+        let combination_of = |piece: &Piece| {
+            let coefficients = *piece.coefficients();
+            let combination = Combination { multipliers: *coefficients.as_array(), coefficients };
+            combination.is_small().then_some(combination)
+        };
+        let small = Vec::from_iter(run.iter().filter_map(|piece| combination_of(piece)));
+        let mut made = vec![0; small.len() * payload_len(width)];
+        let mut payloads = Vec::from_iter(made.chunks_mut(payload_len(width)));
+        Self::write_payloads(bytes, pieces, width, &small, &mut payloads);
+
+        let (mut payloads, mut row) = (payloads.iter(), vec![Element::default(); width]);
+        let source = LazyCell::new(|| Self::from_bytes(bytes, pieces, width));
+        let matches = |&piece: &&Piece| match combination_of(piece).and_then(|_| payloads.next()) {
+            Some(payload) => {
+                packing::unpack(payload, &mut row);
+                piece.0.pieces == pieces && piece.0.payload == row
+            }
+            None => source.matches(piece),
+        };
+        run.iter().map(matches).collect()
     }
 
     /// How many source pieces there are.
@@ -156,7 +172,7 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
-    use crate::{Kernel, payload_len};
+    use crate::Kernel;
 
     #[test]
     fn runs_straight_from_the_bytes_are_true_at_every_width_with_every_kernel() {
@@ -176,19 +192,32 @@ mod tests {
             Source::write_payloads(&bytes, pieces, width, &drawn, &mut payloads);
 
             let source = Source::from_bytes(&bytes, pieces, width);
+            let mut claimed = Vec::new();
             for (combination, payload) in drawn.iter().zip(payloads) {
                 let mut wire = Vec::new();
                 combination.coefficients.write(pieces, 4, &mut wire);
                 wire.extend_from_slice(payload);
                 let piece = Piece::parse(&wire, pieces, width).expect("a canonical piece");
                 assert!(source.matches(&piece), "width {width}, {kernel:?}");
-                assert_eq!(Source::bytes_match(&bytes, &piece), Some(true));
                 wire[Coefficients::encoded_len(pieces, 4) + rng.random_range(0..payload.len())] ^=
                     1;
-                if let Ok(altered) = Piece::parse(&wire, pieces, width) {
-                    assert_eq!(Source::bytes_match(&bytes, &altered), Some(false));
-                }
+                claimed.extend(Piece::parse(&wire, pieces, width).map(|altered| (altered, false)));
+                claimed.push((piece, true));
             }
+            // Among them goes a large multiple of a source piece, and the same with another payload.
+            let mut large = source.recode(rng);
+            large.0.coefficients =
+                Coefficients::from_array(Coefficients::unit(0).as_array().map(|one| 9 * one));
+            claimed.insert(
+                rng.random_range(0..claimed.len()),
+                (large.clone(), source.matches(&large)),
+            );
+            large.0.payload = field::small_sum(&[9], &source.elements, width);
+            claimed.insert(rng.random_range(0..claimed.len()), (large, true));
+
+            let (run, expected): (Vec<_>, Vec<_>) =
+                claimed.iter().map(|(piece, is)| (piece, *is)).unzip();
+            assert_eq!(Source::bytes_match(&bytes, pieces, width, &run), expected);
         }
     }
 }

@@ -128,6 +128,16 @@ pub fn report(block: &Block, rng: &mut StdRng) -> Outcome {
             Source::write_payloads(all[g].bytes, 32, width, &run, &mut payloads);
         });
     }
+    for count in [1, 5] {
+        let draw = |g: usize| {
+            let dense = (0..count).map(|_| Combination::of_source(32, rng).multipliers);
+            (g, Vec::from_iter(dense.map(|row| all[g].piece(&row))))
+        };
+        row(&format!("match {count} surplus pieces"), draw, |(g, run)| {
+            let matches = Source::bytes_match(all[g].bytes, 32, width, &Vec::from_iter(&run));
+            assert!(!matches.contains(&false));
+        });
+    }
     let mut wire = Vec::new();
     all[0].piece(&path(rng)[0]).write(4, &mut wire);
     let parse = |wire: Vec<u8>| [(); 32].map(|()| Piece::parse(&wire, 32, width));

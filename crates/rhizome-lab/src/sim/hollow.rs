@@ -206,9 +206,9 @@ impl<const CHECKED: bool> Backend for Hollow<CHECKED> {
         claims.into_iter().enumerate().map(verdict).collect()
     }
 
-    fn explainer(chunk: &Bytes, _: Shape) -> impl Fn(&HollowPiece) -> bool + use<CHECKED> {
+    fn explained(chunk: &Bytes, _: Shape, run: &[&HollowPiece]) -> Vec<bool> {
         let generation = number(chunk);
-        move |piece| piece.is_mix_of(generation)
+        run.iter().map(|piece| piece.is_mix_of(generation)).collect()
     }
 
     fn push(rows: &mut Vec<HollowPiece>, piece: HollowPiece) {

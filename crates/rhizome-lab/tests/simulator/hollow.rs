@@ -67,7 +67,7 @@ fn valid_mixes(rows: Vec<HollowPiece>) -> usize {
         bytes.extend(payload);
         Checked::parse(&bytes, SHAPE)
     });
-    pieces.filter(Checked::explainer(&CHUNK, SHAPE)).count()
+    pieces.filter(|piece| Checked::explained(&CHUNK, SHAPE, &[piece]) == [true]).count()
 }
 
 #[test]

@@ -67,7 +67,7 @@ impl Backend for Spy {
         fn commitments(bytes: &[u8], shape: Shape) -> Option<Self::Commitments>;
         fn parse(bytes: &[u8], shape: Shape) -> Option<Self::Piece>;
         fn coefficients(piece: &Self::Piece) -> &Coefficients;
-        fn explainer(chunk: &Bytes, shape: Shape) -> impl Fn(&Self::Piece) -> bool + use<>;
+        fn explained(chunk: &Bytes, shape: Shape, run: &[&Self::Piece]) -> Vec<bool>;
         fn push(recoder: &mut Self::Recoder, piece: Self::Verified);
         fn rows(recoder: &Self::Recoder) -> &[Self::Verified];
         fn row_coefficients(row: &Self::Verified) -> &Coefficients;

@@ -149,8 +149,8 @@ pub trait Backend: Signatures + Sized + 'static {
         claims: Vec<Claim<'_, Self>>,
         rng: &mut impl CryptoRng,
     ) -> Vec<Verdict<Self>>;
-    /// Tells whether pieces are true combinations of a decoded chunk: far cheaper than [`Backend::verify`].
-    fn explainer(chunk: &Bytes, shape: Shape) -> impl Fn(&Self::Piece) -> bool + use<Self>;
+    /// Tells whether each piece of a run is a true combination of a decoded chunk: far cheaper than [`Backend::verify`].
+    fn explained(chunk: &Bytes, shape: Shape, run: &[&Self::Piece]) -> Vec<bool>;
 
     /// Adds a row.
     fn push(recoder: &mut Self::Recoder, piece: Self::Verified);

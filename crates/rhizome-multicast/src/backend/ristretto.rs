@@ -1,7 +1,5 @@
 //! The real arithmetic: the codec over ristretto255, BLAKE3 and Ed25519.
 
-use std::cell::OnceCell;
-
 use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use rand::CryptoRng;
@@ -113,12 +111,8 @@ impl Backend for Ristretto {
             .collect()
     }
 
-    fn explainer(chunk: &Bytes, shape: Shape) -> impl Fn(&Self::Piece) -> bool + use<> {
-        let (chunk, rows) = (chunk.clone(), OnceCell::new());
-        move |piece| {
-            Source::bytes_match(&chunk, piece)
-                .unwrap_or_else(|| rows.get_or_init(|| source(&chunk, shape)).matches(piece))
-        }
+    fn explained(chunk: &Bytes, shape: Shape, run: &[&Self::Piece]) -> Vec<bool> {
+        Source::bytes_match(chunk, shape.pieces, shape.width, run)
     }
 
     fn push(recoder: &mut Self::Recoder, piece: Self::Verified) {

@@ -67,10 +67,14 @@ fn verify_batch<B: Backend>(
     for SuspectRun { sender, len, commitments, decoded, .. } in runs {
         // A piece that a decoded generation does not explain may still be the producer's forgery,
         // honestly passed on. Only the homomorphic hash proves its sender dishonest.
-        let explainer = decoded.map(|(chunk, shape)| B::explainer(&chunk, shape));
+        let explained = decoded.map(|(chunk, shape)| {
+            let run = pieces.as_slice().iter().take(len).map(|(_, piece)| piece);
+            B::explained(&chunk, shape, &Vec::from_iter(run))
+        });
+        let mut explained = explained.into_iter().flatten();
         let first = origins.len();
         for (origin, piece) in pieces.by_ref().take(len) {
-            if !explainer.as_ref().is_some_and(|explains| explains(&piece)) {
+            if explained.next() != Some(true) {
                 origins.push(origin);
                 unexplained.push(piece);
             }
