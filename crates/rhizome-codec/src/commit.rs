@@ -55,7 +55,9 @@ impl Trapdoor {
         let two = Limbs::from_element(&field::from_integer(2));
         let logarithms =
             self.halved.iter().map(|&halved| inner_product([(halved, two)]).to_scalar());
-        Generators::new(logarithms.map(|logarithm| RistrettoPoint::mul_base(&logarithm)).collect())
+        let points = logarithms.map(|logarithm| RistrettoPoint::mul_base(&logarithm).compress());
+        let encoded = Vec::from_iter(points.flat_map(|point| point.to_bytes()));
+        Generators::parse(&encoded).expect("dalek's encodings are valid")
     }
 
     /// One compressed commitment for each source piece, in time independent of the trapdoor.
@@ -92,7 +94,7 @@ impl fmt::Debug for Trapdoor {
 /// A producer's public points `G`, one for each element of a piece, with tables of their multiples
 /// that take at most 30 KB a point. They also serve for any narrower width.
 pub struct Generators {
-    points: Vec<RistrettoPoint>,
+    points: Points,
     pub(crate) lanes: Option<curve::Generators>,
     /// Beside `lanes`, these are needed only to confirm a bad piece.
     tables: OnceLock<VartimeRistrettoPrecomputation>,
@@ -101,36 +103,31 @@ pub struct Generators {
 impl Generators {
     /// Reads what [`to_bytes`](Self::to_bytes) wrote, and builds the tables.
     pub fn parse(bytes: &[u8]) -> Result<Self, ParseError> {
-        decompress(split(bytes, MAX_WIDTH)?).map(Self::new).ok_or(ParseError::InvalidPoint)
+        let (points, lanes) = Points::parse(bytes, MAX_WIDTH)?;
+        let lanes = lanes.as_ref().and_then(curve::Generators::new);
+        Ok(Self { points, lanes, tables: OnceLock::new() })
     }
 
     /// Whether [`parse`](Self::parse) would take these bytes. It builds no tables, which are most of that call's time.
     pub fn are_valid(bytes: &[u8]) -> bool {
-        split(bytes, MAX_WIDTH).is_ok_and(|encoded| {
-            curve::Points::decode(encoded).is_some() || decompress(encoded).is_some()
-        })
+        Points::parse(bytes, MAX_WIDTH).is_ok()
     }
 
     /// The compressed points, one after another.
     pub fn to_bytes(&self) -> Vec<u8> {
-        self.points.iter().flat_map(|point| point.compress().to_bytes()).collect()
+        self.points.encoded.concat()
     }
 
     /// The widest piece that they can check.
     pub fn width(&self) -> usize {
-        self.points.len()
+        self.points.encoded.len()
     }
 
-    /// `<row, G>`, for a public row no wider than the generators.
-    pub(crate) fn commit(&self, row: &[Element]) -> RistrettoPoint {
-        let tables = self.tables.get_or_init(|| VartimeRistrettoPrecomputation::new(&self.points));
-        tables.vartime_multiscalar_mul(row.iter().map(field::to_scalar))
-    }
-
-    fn new(points: Vec<RistrettoPoint>) -> Self {
-        let encoded: Vec<_> = points.iter().map(|point| point.compress().to_bytes()).collect();
-        let lanes = curve::Points::decode(&encoded).as_ref().and_then(curve::Generators::new);
-        Self { points, lanes, tables: OnceLock::new() }
+    /// `<row, G>`, for a public row no wider than the generators. Nothing if dalek refuses a point.
+    pub(crate) fn commit(&self, row: &[Element]) -> Option<RistrettoPoint> {
+        let points = self.points.decompressed()?;
+        let tables = self.tables.get_or_init(|| VartimeRistrettoPrecomputation::new(points));
+        Some(tables.vartime_multiscalar_mul(row.iter().map(field::to_scalar)))
     }
 }
 
@@ -143,31 +140,26 @@ impl fmt::Debug for Generators {
 /// The commitments to one generation's source pieces, decompressed.
 #[derive(Clone)]
 pub struct Commitments {
-    encoded: Vec<[u8; POINT_BYTES]>,
+    points: Points,
     pub(crate) lanes: Option<curve::Commitments>,
-    /// Beside `lanes`, these are needed only to confirm a bad piece.
-    points: OnceLock<Option<Vec<RistrettoPoint>>>,
 }
 
 impl Commitments {
     /// Reads what [`Trapdoor::commit`] wrote. Each point costs a square root.
     pub fn parse(bytes: &[u8]) -> Result<Self, ParseError> {
-        let encoded = split(bytes, GENERATION_PIECES)?.to_vec();
-        let lanes = curve::Points::decode(&encoded).as_ref().and_then(curve::Commitments::new);
-        let parsed = Self { lanes, encoded, points: OnceLock::new() };
-        let is_valid = parsed.lanes.is_some() || parsed.points().is_some();
-        is_valid.then_some(parsed).ok_or(ParseError::InvalidPoint)
+        let (points, lanes) = Points::parse(bytes, GENERATION_PIECES)?;
+        Ok(Self { points, lanes: lanes.as_ref().and_then(curve::Commitments::new) })
     }
 
     /// How many source pieces the generation has.
     #[expect(clippy::len_without_is_empty, reason = "there is always at least one")]
     pub fn len(&self) -> usize {
-        self.encoded.len()
+        self.points.encoded.len()
     }
 
     /// The points as dalek reads them, unless it refuses one.
     pub(crate) fn points(&self) -> Option<&[RistrettoPoint]> {
-        self.points.get_or_init(|| decompress(&self.encoded)).as_deref()
+        self.points.decompressed()
     }
 }
 
@@ -177,14 +169,28 @@ impl fmt::Debug for Commitments {
     }
 }
 
-fn split(bytes: &[u8], most: usize) -> Result<&[[u8; POINT_BYTES]], ParseError> {
-    let (points, []) = bytes.as_chunks::<POINT_BYTES>() else { return Err(ParseError::Length) };
-    if !(1..=most).contains(&points.len()) {
-        return Err(ParseError::Shape);
-    }
-    Ok(points)
+/// Valid encodings. Beside the lanes, dalek needs their points only to confirm a bad piece.
+#[derive(Clone)]
+struct Points {
+    encoded: Vec<[u8; POINT_BYTES]>,
+    decompressed: OnceLock<Option<Vec<RistrettoPoint>>>,
 }
 
-fn decompress(encoded: &[[u8; POINT_BYTES]]) -> Option<Vec<RistrettoPoint>> {
-    encoded.iter().map(|bytes| CompressedRistretto(*bytes).decompress()).collect()
+impl Points {
+    /// Reads up to `most` points, and gives them as the lanes read them too. dalek decides if those refuse one.
+    fn parse(bytes: &[u8], most: usize) -> Result<(Self, Option<curve::Points>), ParseError> {
+        let (encoded, []) = bytes.as_chunks() else { return Err(ParseError::Length) };
+        if !(1..=most).contains(&encoded.len()) {
+            return Err(ParseError::Shape);
+        }
+        let points = Self { encoded: encoded.to_vec(), decompressed: OnceLock::new() };
+        let lanes = curve::Points::decode(encoded);
+        let is_valid = lanes.is_some() || points.decompressed().is_some();
+        is_valid.then_some((points, lanes)).ok_or(ParseError::InvalidPoint)
+    }
+
+    fn decompressed(&self) -> Option<&[RistrettoPoint]> {
+        let decompress = |bytes: &[u8; POINT_BYTES]| CompressedRistretto(*bytes).decompress();
+        self.decompressed.get_or_init(|| self.encoded.iter().map(decompress).collect()).as_deref()
+    }
 }

@@ -206,7 +206,7 @@ impl<'a> Equation<'a> {
             let Some(points) = generation.commitments.points() else { return false };
             terms.extend(multipliers.into_iter().zip(points));
         }
-        self.generators.commit(&self.payload) == multiscalar::vartime_sum(&terms)
+        self.generators.commit(&self.payload) == Some(multiscalar::vartime_sum(&terms))
     }
 
     /// For each generation, the multiplier of each commitment. They are zeros unless it is wanted.

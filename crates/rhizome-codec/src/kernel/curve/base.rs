@@ -68,7 +68,11 @@ impl Table {
         words.iter_mut().zip(scalars).for_each(|(words, k)| *words = field::from_scalar(k));
         let mut sum = Point::gather(|_| Some(&self.offset));
         for (index, entries) in self.windows.iter().enumerate() {
-            let bits = V::load(&words.map(|k| window(&k, index)));
+            let mut bits = [0; MAX_LANES];
+            for (bits, k) in bits.iter_mut().zip(&words).take(V::COUNT) {
+                *bits = window(k, index);
+            }
+            let bits = V::load(&bits);
             let minus = bits.and(V::splat(MAGNITUDES as u64)).equals(V::splat(0));
             // The digits ±(2 m + 1) are the windows 16 + m and 15 − m.
             let above = bits.sub(V::splat(MAGNITUDES as u64));
