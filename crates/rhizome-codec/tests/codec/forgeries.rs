@@ -94,8 +94,8 @@ fn errors_that_cancel_are_caught_from_one_sender_or_two() {
     }
 }
 
-/// Gives these two words in turn.
-struct Scripted([u64; 2]);
+/// Gives these two words in turn, and counts them.
+struct Scripted([u64; 2], usize);
 
 impl TryRng for Scripted {
     type Error = Infallible;
@@ -106,6 +106,7 @@ impl TryRng for Scripted {
 
     fn try_next_u64(&mut self) -> Result<u64, Infallible> {
         self.0.swap(0, 1);
+        self.1 += 1;
         Ok(self.0[1])
     }
 
@@ -121,17 +122,37 @@ impl TryCryptoRng for Scripted {}
 #[test]
 fn a_forger_has_to_guess_40_bits_and_no_weight_is_zero() {
     let generation = Generation::random(2, WIDTH, &mut rng(8));
-    let forged = [Scalar::ONE, -Scalar::ONE]
-        .map(|error| generation.claim(0, spoiled(&generation, &coefficients(&[1, 1]), error)));
-    let judged = |claims: &[Claim<'_>], words: [u64; 2]| {
-        verdicts(&generation.generators, claims.to_vec(), &mut Scripted(words))
-    };
-    assert_eq!(judged(&forged, [5, 5]), "vv", "the script must decide the weights");
-    let bits = (0..64).filter(|bit| judged(&forged, [0, 1 << bit]) == "Id").count();
-    assert!(bits >= 40, "only {bits} bits");
-    for word in [0, 1 << 24, u64::MAX] {
-        assert_eq!(judged(&forged[..1], [word; 2]), "I");
+    // Small coefficients get sparse weights, and large ones get short weights.
+    for row in [[1, 1], [300, -7]].map(|values| coefficients(&values)) {
+        let forged = [Scalar::ONE, -Scalar::ONE]
+            .map(|error| generation.claim(0, spoiled(&generation, &row, error)));
+        let judged = |claims: &[Claim<'_>], words: [u64; 2]| {
+            verdicts(&generation.generators, claims.to_vec(), &mut Scripted(words, 0))
+        };
+        assert_eq!(judged(&forged, [5, 5]), "vv", "the script must decide the weights");
+        let bits = (0..64).filter(|bit| judged(&forged, [0, 1 << bit]) == "Id").count();
+        assert!(bits >= 40, "only {bits} bits");
+        for word in [0, 1 << 24, u64::MAX] {
+            assert_eq!(judged(&forged[..1], [word; 2]), "I");
+        }
     }
+}
+
+/// Each generation has few pieces, so that all get sparse weights, which these words make as large as can be.
+#[test]
+fn a_batch_of_several_equations_holds_with_the_largest_weights_and_hides_no_forgery() {
+    let generation = Generation::new(vec![0xff; 32 * 63], 32, 2);
+    let (row, copies) = (coefficients(&[1, -1, 1]), vec![generation.commitments.clone(); 300]);
+    let piece = generation.piece(&row);
+    let claim = |commitments| Claim { sender: 0, commitments, piece: piece.clone() };
+    let mut claims = Vec::from_iter(copies.iter().flat_map(|copy| [copy; 9]).map(claim));
+    for word in [u64::MAX, u64::MAX << 10] {
+        let mut script = Scripted([word; 2], 0);
+        let judged = verdicts(&generation.generators, claims.clone(), &mut script);
+        assert_eq!((judged, script.1), ("v".repeat(claims.len()), claims.len()));
+    }
+    claims.push(generation.claim(1, spoiled(&generation, &row, Scalar::ONE)));
+    assert!(verdicts(&generation.generators, claims, &mut rng(1)).ends_with("vI"));
 }
 
 /// A check that failed valid pieces would still end in the right verdicts, only far more slowly.
