@@ -19,6 +19,8 @@ const MAX_TEETH: usize = 9;
 /// serve about three checks, which do not pay for larger ones.
 pub(super) const COMMITMENT_TEETH: usize = 4;
 
+const PAGE_BYTES: usize = 4096;
+
 /// Combs of one size, one after another. An entry is `Σ ± tooth`, with the signs in the bits of its
 /// index. The last sign is always plus: the other sums are these entries negated.
 #[derive(Clone)]
@@ -92,6 +94,8 @@ impl GeneratorCombs {
         let (Self(combs), padding) = (self, std::iter::repeat(&[0; 4]));
         let len = (row.len()..).find(|len| (len * WORDS).is_multiple_of(combs.teeth));
         let scalars = row.iter().chain(padding).take(len.unwrap_or_default());
+        // The processor looks up many pages at once, but in the sum it would wait for each in turn.
+        combs.entries.iter().step_by(PAGE_BYTES / size_of::<Triple>()).for_each(Triple::prefetch);
         let words = Vec::from_iter(scalars.map(|&scalar| signs_of(scalar)));
         for (comb, teeth) in combs.iter().zip(words.as_flattened().chunks(combs.teeth)) {
             terms.push(Term::new(comb, teeth, WORD_BITS));
