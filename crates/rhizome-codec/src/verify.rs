@@ -8,7 +8,7 @@ use std::ptr;
 use rand::CryptoRng;
 
 use crate::field::Element;
-use crate::kernel::weighted_sum;
+use crate::kernel::{prefetch, weighted_sum};
 use crate::row::PooledRow;
 use crate::{
     Coefficients, Commitments, GENERATION_PIECES, Generators, Piece, multiscalar, weights,
@@ -147,6 +147,9 @@ impl<'a> Equation<'a> {
         // The commitments of each generation, how many pieces it has, and their norms' sum.
         let mut sizes: Vec<(&Commitments, usize, usize)> = Vec::new();
         let (mut drawn, mut width) = (Vec::with_capacity(batch.len()), 0);
+        for (_, claim) in batch {
+            prefetch(std::slice::from_ref(&*claim.piece.0));
+        }
         for (_, Claim { commitments, piece, .. }) in batch {
             if piece.0.pieces != commitments.len() || piece.0.payload.len() > generators.width() {
                 return None;

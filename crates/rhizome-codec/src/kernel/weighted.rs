@@ -14,9 +14,7 @@ const AHEAD: usize = 2;
 
 /// A row and its weight.
 struct Term<'a> {
-    lines: &'a [[u64; WORDS]],
-    /// The last element of an odd width.
-    last: [u64; WORDS],
+    words: &'a [u64],
     /// The parts of the weight's magnitude, and all ones if it is negative.
     parts: [u64; 2],
     flip: u64,
@@ -32,11 +30,10 @@ pub(crate) fn weighted_sum(width: usize, terms: &[(i64, &[Element])]) -> Vec<Ele
     for terms in terms.chunks(AT_ONCE) {
         some.clear();
         for &(weight, row) in terms {
-            let (size, (lines, rest)) = (weight.unsigned_abs(), row.as_flattened().as_chunks());
-            prefetch(lines.get(..AHEAD).unwrap_or_default());
-            let last = std::array::from_fn(|at| rest.get(at).copied().unwrap_or(0));
+            let (size, words) = (weight.unsigned_abs(), row.as_flattened());
+            prefetch(words.get(..AHEAD * WORDS).unwrap_or_default());
             let parts = [size % (1 << WEIGHT_PART_BITS), size >> WEIGHT_PART_BITS];
-            some.push(Term { lines, last, parts, flip: (weight >> 63) as u64 });
+            some.push(Term { words, parts, flip: (weight >> 63) as u64 });
         }
         with_words!(W => for (line, columns) in columns.iter_mut().enumerate() {
             add_line::<W>(&some, line, columns);
@@ -50,12 +47,18 @@ pub(crate) fn weighted_sum(width: usize, terms: &[(i64, &[Element])]) -> Vec<Ele
 fn add_line<W: Words>(terms: &[Term<'_>], line: usize, columns: &mut [i128; WORDS]) {
     let mut sums = [[[W::splat(0); 2]; 2]; WORDS];
     for term in terms {
-        let words = match term.lines.get(line) {
+        let (rest, mut padded) = (term.words.get(line * WORDS..).unwrap_or_default(), [0; WORDS]);
+        prefetch(rest.get(AHEAD * WORDS..=AHEAD * WORDS).unwrap_or_default());
+        let words = match rest.first_chunk::<WORDS>() {
             Some(words) => words,
-            None if line == term.lines.len() => &term.last,
-            None => &[0; WORDS],
+            None => {
+                // An odd width ends with one element.
+                if let Some(element) = rest.first_chunk::<4>() {
+                    padded[..4].copy_from_slice(element);
+                }
+                &padded
+            }
         };
-        prefetch(term.lines.get(line + AHEAD).map_or(&[], |words| &words[..1]));
         for (part, sums) in sums[..WORDS / W::COUNT].iter_mut().enumerate() {
             let words = W::load(&words[part * W::COUNT..]).xor(W::splat(term.flip));
             unroll!(i in [0, 1] { unroll!(j in [0, 1] {
