@@ -6,9 +6,25 @@
 macro_rules! hex_name {
     ($(#[$doc:meta])* pub struct $name:ident;) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
         #[derive(serde::Serialize, serde::Deserialize)]
         pub struct $name(#[serde(with = "hex")] pub [u8; 32]);
+
+        impl Ord for $name {
+            /// The order of the bytes. The first eight nearly always decide it, which spares a call of `memcmp`.
+            #[inline]
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                let head = |name: &Self| u64::from_be_bytes(std::array::from_fn(|at| name.0[at]));
+                head(self).cmp(&head(other)).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl From<[u8; 32]> for $name {
             fn from(bytes: [u8; 32]) -> Self {
