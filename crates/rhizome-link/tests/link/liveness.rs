@@ -1,5 +1,7 @@
 //! Links staying up through loss, and going down when they should.
 
+use std::time::Duration;
+
 use rhizome_link::{BULK_OVERHEAD, CONTROL_OVERHEAD, Class, CloseReason, Event};
 
 use crate::net::{Net, address, id, ms};
@@ -10,6 +12,43 @@ fn loss_alone_never_ends_a_link() {
     net.nodes.iter_mut().for_each(|node| node.loss = 0.5);
     net.run(ms(1_800_000));
     assert_eq!(net.nodes[0].events, []);
+}
+
+/// A star whose links expect loss.
+fn expecting_loss(size: usize, rtt: Duration, loss: f64, seed: u64) -> Net {
+    let mut net = Net::new(size, rtt, loss, seed);
+    net.nodes.iter_mut().for_each(|node| node.endpoint.set_expects_loss(true));
+    (1..size).for_each(|node| net.dial(0, node));
+    net.run(ms(30_000));
+    assert!((1..size).all(|node| net.linked(0, node)));
+    net.nodes.iter_mut().for_each(|node| node.events.clear());
+    net
+}
+
+#[test]
+fn a_link_that_expects_loss_stays_on_the_slow_beat_and_outlasts_worse_loss() {
+    let mut net = expecting_loss(13, ms(250), 0.3, 1);
+    let sent =
+        |net: &Net| (1..13).map(|node| net.nodes[0].endpoint.next_number(id(node))).sum::<u64>();
+    let before = sent(&net);
+    net.run(ms(100_000));
+    let reports = sent(&net) - before;
+    assert!(reports < 12 * 1000 * 102 / 100, "{reports} reports");
+    for loss in [0.4, 0.5] {
+        net.nodes.iter_mut().for_each(|node| node.loss = loss);
+        net.run(ms(900_000));
+    }
+    assert_eq!(net.nodes[0].events, []);
+}
+
+#[test]
+fn a_link_that_expects_loss_is_down_as_soon_as_any() {
+    for cut in [&[0][..], &[1], &[0, 1]] {
+        let mut net = expecting_loss(2, ms(100), 0.3, 2);
+        cut.iter().for_each(|&node| net.nodes[node].loss = 1.0);
+        net.run(ms(1750));
+        assert!(net.nodes.iter().all(|node| matches!(node.events[..], [Event::Down { .. }])));
+    }
 }
 
 #[test]
