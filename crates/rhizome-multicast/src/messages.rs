@@ -699,6 +699,7 @@ mod tests {
             stamp: 1,
             hops: 0,
             max_age: Duration::ZERO,
+            wants_clock: false,
             is_for_denial: false,
             room: 16,
         });

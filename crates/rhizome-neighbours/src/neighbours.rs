@@ -359,6 +359,8 @@ impl Neighbours {
             Frame::Message(_) | Frame::Forward(_) => true,
             // The module `bulletins` rations the checks and the answers.
             Frame::Bulletins(_) | Frame::BulletinRequest(_) => true,
+            // The module `grapevine` rations the checks.
+            Frame::Vouchers(_) => true,
             // The module `disputes` rations the checks.
             Frame::Conflict(_) | Frame::ConflictHeard(..) => true,
             // The verifier rations what these cost. A dropped piece could be a bad one that goes unseen.

@@ -19,7 +19,10 @@ pub struct Preview {
     /// A node requests less that it will not need.
     pub thrift: bool,
 
-    /// An idle node sends on one beat.
+    /// A node goes by the witnesses' vouchers in place of polls, sends no probe that would learn nothing, and stays on
+    /// its slow beat through mere loss. That halves an idle node's datagrams, and ends two thirds of its wake-ups.
+    /// It is off because it changes every simulated run. Turn it on with the others, and then delete the polls'
+    /// secret lot. See `journal/idling.md`.
     pub quiet: bool,
 
     /// Old blocks get only the slack that live ones leave.

@@ -18,6 +18,7 @@ impl Kind {
             Ok(Frame::Header { .. }) => "headers",
             Ok(Frame::Adverts(_)) => "adverts",
             Ok(Frame::Inventory(_)) => "inventories",
+            Ok(Frame::Vouchers(_)) => "vouchers",
             _ => "other_frames",
         })
     }

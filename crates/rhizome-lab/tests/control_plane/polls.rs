@@ -371,6 +371,7 @@ fn one_members_false_floor_stops_no_denial() {
         has_leap: false,
         is_granted: false,
         age,
+        clock: None,
         floor,
         needs: 0,
         post: net.mesh(1).post(),

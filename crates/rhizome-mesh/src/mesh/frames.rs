@@ -207,6 +207,7 @@ impl<B: Backend> Mesh<B> {
                     self.cut_off_forger(now, peer);
                 }
             }
+            Frame::Vouchers(vouchers) => self.handle_vouchers(now, from, vouchers),
             Frame::BulletinRequest(request) => {
                 let (roster, uplink) =
                     (&self.multicast.config.roster, &mut self.multicast.out.uplink);

@@ -11,10 +11,11 @@ use rhizome_multicast::event::{Event, ReplyPath};
 use rhizome_multicast::multicast::Multicast;
 use rhizome_multicast::output::Output;
 use rhizome_multicast::report::NotReady;
+use rhizome_multicast::slot::Sender;
 use rhizome_overlay::Standing;
 use rhizome_wire::names::Height;
 use rhizome_wire::spans;
-use rhizome_wire::wire::{Frame, Inventory, MAX_ASKED, Phase, Poll};
+use rhizome_wire::wire::{Frame, Inventory, MAX_ASKED, Phase, Poll, Vouchers};
 
 use super::Mesh;
 use crate::polls::{Holdings, Word};
@@ -183,6 +184,25 @@ impl<B: Backend> Mesh<B> {
             self.epochs.handle_caught_up(now);
         }
         self.send_polls(now);
+        self.send_vouchers(now);
+    }
+
+    fn send_vouchers(&mut self, now: Time) {
+        let Multicast { config, around, out, .. } = &mut self.multicast;
+        let neighbours = around.neighbours.iter().map(|(slot, neighbour)| (slot, neighbour.id));
+        let public = neighbours.filter(|&(_, id)| config.roster.standing(id) == Standing::Public);
+        let own = (&*config, &self.epochs.post(), &self.table);
+        for (peer, vouchers) in self.polls.poll_vouchers::<B>(now, own, public) {
+            out.uplink.queue_rider(peer, &Frame::Vouchers(vouchers));
+        }
+    }
+
+    pub(super) fn handle_vouchers(&mut self, now: Time, from: Sender, vouchers: Vouchers) {
+        let own = Holdings { table: &self.table, gate: &self.gate };
+        let network = self.multicast.config.roster.network_id();
+        if self.polls.handle_vouchers::<B>(now, (from.slot, vouchers), &network, &own).is_err() {
+            self.cut_off_forger(now, from.id);
+        }
     }
 
     /// While a producer is out of touch, its operator may give another key its place.

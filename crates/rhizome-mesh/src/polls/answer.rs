@@ -59,6 +59,22 @@ impl Answer {
         })
     }
 
+    /// What a witness's voucher says, as of its date.
+    pub fn vouched(date: Time, held: Vec<Span>) -> Answer {
+        Answer {
+            asked_at: date,
+            is_vote: true,
+            is_settled: true,
+            is_firm: false,
+            is_cut: false,
+            has_leap: false,
+            wish: None,
+            floor: Height::ZERO,
+            held,
+            used: Vec::new(),
+        }
+    }
+
     /// This node's own answer. It cannot deny the heights that it has `closed`.
     pub fn own(
         now: Time,

@@ -65,6 +65,10 @@ impl Lot {
         self.lookouts.panel.key_of(member).is_some()
     }
 
+    pub fn reads(&self) -> [&Read; 2] {
+        [&self.members, &self.lookouts]
+    }
+
     pub fn reads_mut(&mut self) -> [&mut Read; 2] {
         [&mut self.members, &mut self.lookouts]
     }

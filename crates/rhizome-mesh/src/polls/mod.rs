@@ -12,6 +12,7 @@
 //! - Votes of two epochs are never counted together.
 
 mod answer;
+mod grapevine;
 mod heights;
 mod holdings;
 mod lot;
@@ -26,13 +27,15 @@ use rhizome_link::{PeerId, Time};
 use rhizome_multicast::config::Config;
 use rhizome_multicast::neighbourhood::Neighbourhood;
 use rhizome_multicast::report::NotReady;
+use rhizome_multicast::slot::Slot;
 use rhizome_multicast::time::{FROZEN_AFTER, STALE_AFTER};
-use rhizome_overlay::{PublicKey, Votes};
+use rhizome_overlay::{PublicKey, Signatures, Votes};
 use rhizome_wire::names::{BlockName, Height};
-use rhizome_wire::spans::Spans;
-use rhizome_wire::wire::{Digest, Poll, PollAnswer, Post};
+use rhizome_wire::spans::{Span, Spans};
+use rhizome_wire::wire::{Digest, MAX_SPAN_BYTES, Poll, PollAnswer, Post, Vouchers};
 
 use self::answer::Answer;
+use self::grapevine::{Forged, Grapevine};
 pub(crate) use self::holdings::Holdings;
 use self::holdings::Listing;
 use self::lot::Lot;
@@ -50,6 +53,8 @@ const LEEWAY: Duration = Duration::from_millis(250);
 const READ_WITNESSES_EVERY: Duration = Duration::from_secs(30);
 /// The lot's word makes a node ready only for this long after such a read.
 const WITNESSES_STALE_AFTER: Duration = Duration::from_secs(40);
+/// For so long after it has begun, a read goes on for the [grapevine]'s anchors.
+const ANCHORING_LASTS: Duration = Duration::from_millis(1250);
 /// For its denials such a node begins no two reads within this time.
 const DENY_EVERY: Duration = Duration::from_millis(1500);
 /// Through how many nodes that poll their pins one poll may set off others. Pins may form a circle.
@@ -66,10 +71,14 @@ pub(crate) struct Polls {
     /// The witnesses or the lot before those. Their word is good until it is stale, so a handover makes no node unready.
     former: Option<Read>,
     lot: Option<Lot>,
+    /// With `preview.quiet`, this takes the lot's place.
+    grapevine: Option<Grapevine>,
     /// What the panels were chosen by: the epoch, whether this node is in office, and the run of terms.
     basis: (Digest, bool, usize),
     /// A stamp is a time plus this, so that an answer to an earlier process fits no poll.
     offset: u64,
+    /// The same for the clock of this node's vouchers. It never changes.
+    clock_offset: u64,
     turn: Turn,
     /// When the last read for a denial began, and whether another has been asked for since.
     denial: Option<(Time, bool)>,
@@ -88,8 +97,10 @@ impl Polls {
             witnesses: Read::new(now, Panel::of_pins(config, around)),
             former: None,
             lot: None,
+            grapevine: None,
             basis: Default::default(),
             offset,
+            clock_offset: offset.swap_bytes(),
             turn: OWN_TURN,
             denial: None,
             ran_at: now,
@@ -109,6 +120,14 @@ impl Polls {
         self.basis = basis(config, office, height);
         let panel = Panel::of(config, around, office, height);
         let lot = Panel::lot(config, &panel, height);
+        if config.tuning.preview.quiet {
+            self.seat_grapevine(
+                now,
+                panel.is_drawn(config, height).then_some(&panel),
+                lot.is_some(),
+            );
+            return self.seat(now, panel);
+        }
         let was_backed = self.is_lot_backed(now, self.resumed_at);
         self.seat(now, panel);
         let witnesses = &self.witnesses.panel;
@@ -123,6 +142,31 @@ impl Polls {
                 members.map(|members| Lot::new(now, members, &self.witnesses.panel, self.offset))
             }
         };
+    }
+
+    /// Keeps a grapevine for drawn `witnesses`.
+    fn seat_grapevine(&mut self, now: Time, witnesses: Option<&Panel>, stands_in: bool) {
+        let old = self.grapevine.take_if(|old| witnesses.is_none_or(|new| !old.is_of(new)));
+        self.retire(now, old.map(|old| old.votes));
+        if let Some(witnesses) = witnesses {
+            let new = || Grapevine::new(now, witnesses.clone(), self.clock_offset);
+            let grapevine = self.grapevine.get_or_insert_with(new);
+            grapevine.votes.set_panel(witnesses.clone());
+            grapevine.stands_in = stands_in;
+        }
+    }
+
+    /// Whether a lot or the grapevine spares the witnesses most of this node's polls.
+    fn has_stand_in(&self) -> bool {
+        self.lot.is_some() || self.vouchers().is_some()
+    }
+
+    /// The vouchers, if this node goes by those.
+    fn vouchers(&self) -> Option<&Read> {
+        self.grapevine
+            .as_ref()
+            .filter(|grapevine| grapevine.stands_in)
+            .map(|grapevine| &grapevine.votes)
     }
 
     /// Makes a read the former one, unless that has later word.
@@ -253,10 +297,9 @@ impl Polls {
     }
 
     fn deny(&mut self, now: Time, turn: Turn) {
+        let is_rationed = self.has_stand_in();
         match &mut self.denial {
-            Some((at, is_wanted)) if self.lot.is_some() && now - *at < DENY_EVERY => {
-                *is_wanted = true
-            }
+            Some((at, is_wanted)) if is_rationed && now - *at < DENY_EVERY => *is_wanted = true,
             _ => (self.denial, self.witnesses.wanted, self.turn) = (Some((now, false)), now, turn),
         }
     }
@@ -286,7 +329,8 @@ impl Polls {
     /// The reads whose word can make this node ready.
     fn reads(&self, now: Time, not_before: Time) -> impl Iterator<Item = &Read> {
         let lot = self.lot.as_ref().filter(|_| self.is_lot_backed(now, not_before));
-        std::iter::once(&self.witnesses).chain(&self.former).chain(lot.map(|lot| &lot.members))
+        let stand_in = lot.map(|lot| &lot.members).or(self.vouchers());
+        std::iter::once(&self.witnesses).chain(&self.former).chain(stand_in)
     }
 
     /// Whether the witnesses for whom the lot stands have been read lately.
@@ -365,7 +409,7 @@ impl Polls {
         if let Some(lot) = self.lot.as_mut().filter(|lot| is_due(&lot.members)) {
             lot.want(now - LEEWAY);
         }
-        if is_due(&self.witnesses) && !self.goes_by_its_lot(now) {
+        if is_due(&self.witnesses) && !self.goes_by_its_stand_in(now) {
             (self.witnesses.wanted, self.turn) = (now - LEEWAY, OWN_TURN);
         }
         self.former.take_if(|former| now - former.ended_at > STALE_AFTER);
@@ -377,12 +421,12 @@ impl Polls {
         }
     }
 
-    /// Whether the lot answers and vouches for this node, and the witnesses have been read lately.
-    fn goes_by_its_lot(&self, now: Time) -> bool {
+    /// Whether the lot or the grapevine vouches for this node, and the witnesses have been read lately.
+    fn goes_by_its_stand_in(&self, now: Time) -> bool {
         let since = self.resumed_at.max(now - READ_WITNESSES_EVERY);
-        self.lot.as_ref().is_some_and(|lot| {
-            lot.vouches(now, &self.asker) && self.witnesses.word_since(since, &self.asker).is_some()
-        })
+        let vouches = self.lot.as_ref().is_some_and(|lot| lot.vouches(now, &self.asker))
+            || self.grapevine.as_ref().is_some_and(|vine| vine.vouches(now, &self.asker));
+        vouches && self.witnesses.word_since(since, &self.asker).is_some()
     }
 
     /// Goes through the answers again, since this node may have got blocks.
@@ -390,6 +434,9 @@ impl Polls {
         self.witnesses.review(now, &self.asker, own);
         if let Some(lot) = &mut self.lot {
             lot.review(now, &self.asker, own);
+        }
+        if let Some(grapevine) = &mut self.grapevine {
+            grapevine.votes.review(now, &self.asker, own);
         }
     }
 
@@ -405,12 +452,72 @@ impl Polls {
         if let Some(lot) = self.lot.as_mut().filter(|_| self.asker.is_settled) {
             due.extend(lot.poll_round(now, &self.asker));
         }
+        if due.is_empty() && self.seeks_anchors(now) {
+            due = self.witnesses.poll_rest(now, &self.asker);
+        }
+        let wants_clock = self.grapevine.is_some();
         let poll = |(member, room)| {
             // A pin that waits for this node must not poll in turn, or each would renew the other's wait.
             let hops = if Some(member) == asked_by { 1 } else { hops };
-            (member, Poll { stamp, hops, max_age, is_for_denial, room })
+            (member, Poll { stamp, hops, max_age, is_for_denial, wants_clock, room })
         };
         due.into_iter().map(poll).collect()
+    }
+
+    /// Whether the read that is under way should reach more witnesses than a majority.
+    fn seeks_anchors(&self, now: Time) -> bool {
+        // Those anchors last until the next regular read.
+        let since = now - (WITNESSES_STALE_AFTER - READ_WITNESSES_EVERY);
+        now - self.witnesses.wanted < ANCHORING_LASTS
+            && self
+                .grapevine
+                .as_ref()
+                .is_some_and(|vine| vine.stands_in && vine.lacks_anchors(since))
+    }
+
+    /// Takes in the vouchers that a neighbour has passed on.
+    pub fn handle_vouchers<S: Signatures>(
+        &mut self,
+        now: Time,
+        (from, vouchers): (Slot, Vouchers),
+        network: &[u8; 32],
+        own: &Holdings<'_>,
+    ) -> Result<(), Forged> {
+        let Some(grapevine) = &mut self.grapevine else { return Ok(()) };
+        grapevine.handle_vouchers::<S>(now, (from, vouchers), (network, &self.asker), own)
+    }
+
+    /// Signs this node's voucher if that is due, and returns the vouchers to pass on to these neighbours.
+    pub fn poll_vouchers<S: Signatures>(
+        &mut self,
+        now: Time,
+        (config, post, table): (&Config, &Post, &Table),
+        neighbours: impl Iterator<Item = (Slot, PeerId)>,
+    ) -> Vec<(PeerId, Vouchers)> {
+        let has_vote = self.asker.is_settled && self.witnesses.panel.seats_me(post);
+        let is_due = has_vote && self.grapevine.as_mut().is_some_and(|vine| vine.poll_turn(now));
+        let own = is_due.then(|| self.newest_held(now, table)).flatten();
+        let clock = self.clock(now);
+        let Some(grapevine) = &mut self.grapevine else { return Vec::new() };
+        if let Some(held) = own {
+            grapevine.sign::<S>(config, clock, held);
+        }
+        grapevine.poll_frames(neighbours)
+    }
+
+    /// The heights that an asker needs in order to be ready, unless they are too scattered for one list.
+    fn newest_held(&self, now: Time, table: &Table) -> Option<Vec<Span>> {
+        let listing = Listing { used: Vec::new(), ..Listing::of(table) };
+        let oldest = listing.oldest;
+        let mut answer = Answer::own(now, listing, table.floor(), &Spans::default());
+        self.add_defended(&mut answer);
+        answer.held.retain(|span| *span.end() >= oldest);
+        answer.fit(MAX_SPAN_BYTES, oldest);
+        (!answer.is_cut).then_some(answer.held)
+    }
+
+    fn clock(&self, now: Time) -> u64 {
+        now.as_nanos().wrapping_add(self.clock_offset)
     }
 
     /// Takes in a member's answer.
@@ -426,6 +533,12 @@ impl Polls {
             return;
         }
         self.witnesses.handle_answer(now, (from, sent_at), answer, &self.asker, own);
+        if let Some(grapevine) = &mut self.grapevine {
+            grapevine.votes.handle_answer(now, (from, sent_at), answer, &self.asker, own);
+            if let Some(clock) = answer.clock {
+                grapevine.handle_clock(from, sent_at, clock);
+            }
+        }
         if let Some(lot) = &mut self.lot {
             for read in lot.reads_mut() {
                 read.handle_answer(now, (from, sent_at), answer, &self.asker, own);
@@ -440,7 +553,7 @@ impl Polls {
     pub fn handle_poll(
         &mut self,
         now: Time,
-        (from, Poll { stamp, hops, max_age, is_for_denial, room }): (PeerId, Poll),
+        (from, Poll { stamp, hops, max_age, is_for_denial, wants_clock, room }): (PeerId, Poll),
         (post, is_granted, closed): (Post, bool, &Spans),
         table: &Table,
     ) -> PollAnswer {
@@ -471,6 +584,7 @@ impl Polls {
             has_leap: table.has_leap(),
             is_cut,
             age,
+            clock: wants_clock.then(|| self.clock(now)),
             floor,
             needs,
             held,
@@ -509,9 +623,11 @@ impl Polls {
             }
             return;
         }
-        let goes_by_its_lot = self.goes_by_its_lot(now);
-        match self.lot.as_mut().filter(|_| goes_by_its_lot) {
+        let has_stand_in = self.goes_by_its_stand_in(now);
+        match self.lot.as_mut().filter(|_| has_stand_in) {
             Some(lot) if lot.members.wanted < since => lot.want(now),
+            // Newer vouchers come by themselves.
+            None if has_stand_in => return,
             None if self.witnesses.wanted < since => self.witnesses.wanted = now,
             _ => return,
         }
@@ -521,9 +637,9 @@ impl Polls {
     /// Reads the witnesses if these heights keep the lot from agreeing. Refused blocks never come, and the witnesses
     /// must name them before the lot's word is stale.
     pub fn bypass_lot(&mut self, now: Time, refused: &[Height]) {
-        let awaits = |read: &&mut Read| !read.awaited(refused, Time::ZERO, &self.asker).is_empty();
+        let awaits = |read: &Read| !read.awaited(refused, Time::ZERO, &self.asker).is_empty();
         if now - self.witnesses.wanted >= POLL_EVERY
-            && self.lot.as_mut().is_some_and(|lot| lot.reads_mut().iter().any(awaits))
+            && self.lot.iter().flat_map(Lot::reads).chain(self.vouchers()).any(awaits)
         {
             self.renew(now);
         }
@@ -566,8 +682,8 @@ impl Polls {
 
     fn newest_of(&self, fewest: usize, position: &Position) -> Height {
         let near = position.end_of_near_terms();
-        let reads =
-            std::iter::once(&self.witnesses).chain(self.lot.as_ref().map(|lot| &lot.members));
+        let stand_in = self.lot.as_ref().map(|lot| &lot.members).or(self.vouchers());
+        let reads = std::iter::once(&self.witnesses).chain(stand_in);
         reads.map(|read| read.newest(fewest, near, &self.asker)).max().unwrap_or(Height::ZERO)
     }
 }

@@ -43,6 +43,7 @@ pub(super) enum Kind {
     Pins { are_peers: bool },
 }
 
+#[derive(Clone)]
 pub(super) struct Panel {
     pub kind: Kind,
     pub set: WitnessSet,
@@ -98,6 +99,16 @@ impl Panel {
         }
         let lot = config.roster.secret_lot(&config.identity, height.0)?;
         (config.roster.wish(height.0) == witnesses.set).then(|| Panel::new(Kind::Lot, lot, config))
+    }
+
+    /// Whether this node polls the witnesses itself, and the roster has too many members for all to be those.
+    pub fn is_drawn(&self, config: &Config, height: Height) -> bool {
+        !self.is_second_hand() && config.roster.secret_lot(&config.identity, height.0).is_some()
+    }
+
+    /// Whether this node has a vote with this post.
+    pub fn seats_me(&self, post: &Post) -> bool {
+        self.has_vote && self.admits(post)
     }
 
     /// Some of the other members, each with one vote for each time that it is named.

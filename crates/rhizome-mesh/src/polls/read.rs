@@ -164,10 +164,16 @@ impl Read {
         let is_vote = has_caught_up && self.panel.admits(&answer.post);
         let voter = self.voters.entry(key).or_default();
         (voter.needs, voter.was_cut) = (answer.needs.into(), voter.was_cut || answer.is_cut);
+        if let Some(answer) = Answer::received(answer, sent_at - age, is_vote) {
+            self.handle_vote(key, answer, own);
+        }
+    }
+
+    /// Takes in a member's word, unless there is later word of that member.
+    pub fn handle_vote(&mut self, member: PublicKey, answer: Answer, own: &Holdings<'_>) {
+        let voter = self.voters.entry(member).or_default();
         let rank = |answer: &Answer| (answer.asked_at, answer.is_firm);
-        if let Some(answer) = Answer::received(answer, sent_at - age, is_vote)
-            && voter.latest.as_ref().map(rank) < Some(rank(&answer))
-        {
+        if voter.latest.as_ref().map(rank) < Some(rank(&answer)) {
             voter.excuses.retain(|height, _| answer.held.iter().any(|span| span.contains(height)));
             voter.latest = Some(answer);
             voter.review(own);

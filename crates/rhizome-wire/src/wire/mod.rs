@@ -14,6 +14,7 @@ mod piece;
 mod poll;
 mod search;
 mod spans;
+mod vouchers;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -35,6 +36,7 @@ pub use piece::PieceHead;
 pub use poll::{Poll, PollAnswer};
 pub use search::{Flood, Query};
 pub use spans::{MAX_SPAN_BYTES, fitting as fitting_spans};
+pub use vouchers::{Voucher, Vouchers};
 
 const HEADER: u8 = 0x10;
 const MANIFEST: u8 = 0x11;
@@ -64,6 +66,7 @@ const NAMES: u8 = 0x28;
 const BUNDLE: u8 = 0x29;
 const CANVASS: u8 = 0x2e;
 const TALLIES: u8 = 0x2f;
+const VOUCHERS: u8 = 0x30;
 const CONFLICT: u8 = 0x38;
 const CONFLICT_HEARD: u8 = 0x39;
 const DOUBT: u8 = 0x41;
@@ -84,7 +87,10 @@ const PIECE_OVERHEAD: usize = 90;
 /// Whether a link's payload need not wake its receiver: a keepalive, or frames that only the upkeep acts on.
 pub fn may_wait(payload: &[u8]) -> bool {
     frames_in(payload).all(|frame| {
-        matches!(frame.first(), None | Some(&(ADVERT | INVENTORY | BACKLIST | FINGERPRINTS)))
+        matches!(
+            frame.first(),
+            None | Some(&(ADVERT | INVENTORY | BACKLIST | FINGERPRINTS | VOUCHERS))
+        )
     })
 }
 
@@ -178,6 +184,8 @@ pub enum Frame<'a> {
     Poll(Poll),
     /// The blocks that the sender holds.
     PollAnswer(PollAnswer),
+    /// What witnesses have signed of the blocks that they hold.
+    Vouchers(Vouchers),
     /// Asks for the receiver's post.
     RollCall,
     /// Where the sender stands among the epochs.
@@ -263,6 +271,7 @@ impl<'a> Frame<'a> {
             BULLETIN_REQUEST => Frame::BulletinRequest(BulletinRequest::parse(rest)?),
             POLL => Frame::Poll(Poll::parse(rest)?),
             POLL_ANSWER => Frame::PollAnswer(PollAnswer::parse(rest)?),
+            VOUCHERS => Frame::Vouchers(Vouchers::parse(rest)?),
             ROLL_CALL => {
                 take::<{ Post::LEN }>(rest)?;
                 Frame::RollCall
@@ -353,6 +362,10 @@ impl<'a> Frame<'a> {
             Frame::PollAnswer(answer) => {
                 out.put_u8(POLL_ANSWER);
                 answer.write(out);
+            }
+            Frame::Vouchers(vouchers) => {
+                out.put_u8(VOUCHERS);
+                vouchers.write(out);
             }
             Frame::RollCall => {
                 out.put_u8(ROLL_CALL);

@@ -10,7 +10,9 @@ use crate::names::Height;
 use crate::spans::Span;
 
 /// The bytes that an answer has beyond a poll with no room.
-const ANSWER_EXTRA: usize = Post::LEN + 11;
+fn answer_extra(has_clock: bool) -> usize {
+    Post::LEN + 11 + if has_clock { size_of::<u64>() } else { 0 }
+}
 
 /// Asks which blocks the receiver holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +26,8 @@ pub struct Poll {
     pub max_age: Duration,
     /// The sender needs a [firm](PollAnswer::is_firm) answer that reaches far back.
     pub is_for_denial: bool,
+    /// The sender wants the receiver's [clock](PollAnswer::clock).
+    pub wants_clock: bool,
     /// The bytes that the answer may spend on spans. The poll is padded, so that it is no shorter than an
     /// answer with no age.
     pub room: usize,
@@ -48,6 +52,8 @@ pub struct PollAnswer {
     pub has_leap: bool,
     /// If the poll had hops: how long ago the sender was last up to date.
     pub age: Duration,
+    /// If the poll wanted it: the nanoseconds on the clock that dates the sender's [vouchers](super::Voucher).
+    pub clock: Option<u64>,
     /// The sender cannot tell whether the heights up to this one had blocks.
     pub floor: Height,
     /// The room that its newest blocks take. If the poll had less, the answer is incomplete.
@@ -62,26 +68,28 @@ impl Poll {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<Poll, Malformed> {
         let (stamp, hops) = (rest.try_get_u64()?, rest.try_get_u8()?);
         let max_age = Duration::from_nanos(take_varint(rest)?);
-        let is_for_denial = rest.try_get_u8()? & 1 != 0;
-        let room = std::mem::take(rest).len().checked_sub(ANSWER_EXTRA).ok_or(Malformed)?;
-        Ok(Poll { stamp, hops, max_age, is_for_denial, room })
+        let flags = rest.try_get_u8()?;
+        let [is_for_denial, wants_clock] = [1, 2].map(|bit| flags & bit != 0);
+        let room = std::mem::take(rest).len().checked_sub(answer_extra(wants_clock));
+        Ok(Poll { stamp, hops, max_age, is_for_denial, wants_clock, room: room.ok_or(Malformed)? })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_u64(self.stamp);
         out.put_u8(self.hops);
         put_varint(out, self.max_age.as_nanos() as u64);
-        out.put_u8(self.is_for_denial.into());
-        out.put_bytes(0, ANSWER_EXTRA + self.room);
+        out.put_u8(u8::from(self.is_for_denial) | u8::from(self.wants_clock) << 1);
+        out.put_bytes(0, answer_extra(self.wants_clock) + self.room);
     }
 }
 
 impl PollAnswer {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<PollAnswer, Malformed> {
         let (stamp, flags) = (rest.try_get_u64()?, rest.try_get_u8()?);
-        let [is_settled, is_cut, is_firm, is_granted, has_leap] =
-            [1, 2, 4, 8, 16].map(|bit| flags & bit != 0);
+        let [is_settled, is_cut, is_firm, is_granted, has_leap, has_clock] =
+            [1, 2, 4, 8, 16, 32].map(|bit| flags & bit != 0);
         let age = Duration::from_nanos(take_varint(rest)?);
+        let clock = has_clock.then(|| rest.try_get_u64()).transpose()?;
         let (floor, needs) = (Height(rest.try_get_u64()?), rest.try_get_u16()?);
         let post = Post::parse(rest)?;
         let (held, used) = (spans::parse(rest)?, spans::parse(rest)?);
@@ -93,6 +101,7 @@ impl PollAnswer {
             is_granted,
             has_leap,
             age,
+            clock,
             floor,
             needs,
             post,
@@ -108,9 +117,13 @@ impl PollAnswer {
                 | u8::from(self.is_cut) << 1
                 | u8::from(self.is_firm) << 2
                 | u8::from(self.is_granted) << 3
-                | u8::from(self.has_leap) << 4,
+                | u8::from(self.has_leap) << 4
+                | u8::from(self.clock.is_some()) << 5,
         );
         put_varint(out, self.age.as_nanos() as u64);
+        if let Some(clock) = self.clock {
+            out.put_u64(clock);
+        }
         out.put_u64(self.floor.0);
         out.put_u16(self.needs);
         self.post.write(out);
