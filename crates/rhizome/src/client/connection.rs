@@ -3,7 +3,7 @@
 //! Invariant: a [`Connection`] never dials again, so a request cannot reach a program that has taken the port since a proof.
 
 use std::io::{self, Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use rhizome_node::Ends;
 use ureq::http::{self, Method, Response};
 use ureq::tls::{Certificate, TlsConfig};
-use ureq::unversioned::resolver::DefaultResolver;
+use ureq::unversioned::resolver::{ResolvedSocketAddrs, Resolver};
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, LazyBuffers, NextTimeout, RustlsConnector, Transport,
 };
@@ -35,6 +35,10 @@ pub struct Connection {
 #[derive(Debug)]
 struct Dialled(Mutex<Option<TcpStream>>);
 
+/// Gives the agent the address of its socket. A further look-up could only fail a sound connection.
+#[derive(Debug)]
+struct Resolved(SocketAddr);
+
 #[derive(Debug)]
 struct Socket {
     stream: TcpStream,
@@ -53,8 +57,9 @@ impl Connection {
             config = config.tls_config(tls()?);
         }
         let (stream, ends) = dial(address).with_context(|| silent(address))?;
+        let resolver = Resolved(stream.peer_addr()?);
         let connector = Dialled(Some(stream).into()).chain(RustlsConnector::default());
-        let agent = Agent::with_parts(config.build(), connector, DefaultResolver::default());
+        let agent = Agent::with_parts(config.build(), connector, resolver);
         Ok(Self { address: address.clone(), agent, ends, token: None })
     }
 
@@ -109,6 +114,19 @@ fn tls() -> anyhow::Result<TlsConfig> {
         .unversioned_rustls_crypto_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
         .root_certs(roots.into())
         .build())
+}
+
+impl Resolver for Resolved {
+    fn resolve(
+        &self,
+        _: &http::Uri,
+        _: &ureq::config::Config,
+        _: NextTimeout,
+    ) -> Result<ResolvedSocketAddrs, ureq::Error> {
+        let mut addresses = self.empty();
+        addresses.push(self.0);
+        Ok(addresses)
+    }
 }
 
 impl Connector for Dialled {
