@@ -8,6 +8,7 @@ mod log;
 mod options;
 mod output;
 mod systemd;
+mod usage;
 
 use std::process::ExitCode;
 

@@ -99,7 +99,10 @@ async fn serve(args: Args, log: Arc<Log>) -> anyhow::Result<ExitCode> {
     let api = Api::bind(&api)
         .await
         .with_context(|| format!("cannot serve the API on {}", api.address))?
-        .with_metrics(move |registry| log.register_metrics(registry));
+        .with_metrics(move |registry| {
+            log.register_metrics(registry);
+            crate::usage::register_metrics(registry);
+        });
     tokio::spawn(reload_on(hangup, node.clone()));
     tokio::spawn(heap::give_back());
     tokio::spawn(systemd::report(node.clone()));

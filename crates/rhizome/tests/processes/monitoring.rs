@@ -41,6 +41,8 @@ fn metrics_count_what_happened() {
     });
     assert_eq!(producer["rhizome_signing_seconds_count"], 3.0);
     assert_eq!(relay["rhizome_signing_seconds_count"], 0.0);
+    assert!(relay["process_cpu_seconds_total"] > 0.0);
+    assert!((1e6..1e9).contains(&relay["process_resident_memory_bytes"]));
     assert!(relay["rhizome_delivery_seconds_sum"] > 0.0);
     assert!(relay[r#"rhizome_received_bytes_total{kind="innovative"}"#] > 600_000.0);
     assert!(relay[r#"rhizome_received_bytes_total{kind="manifest"}"#] > 0.0);
