@@ -22,7 +22,6 @@ pub const MIRROR: &str = "deliveries.mirror";
 
 /// Ends the name of a file that is to replace another.
 pub const NEW: &str = ".new";
-const PAGE: usize = 4096;
 /// A direct write waits for the device, so the small last ones of a block are left to its sync.
 const LEAST_DIRECT: usize = 512 << 10;
 
@@ -49,6 +48,9 @@ pub trait Disk: Send + Sync {
     fn allows_threads(&self) -> bool {
         true
     }
+
+    /// Drops a synced file from the system's cache, so that the next read meets the device. This is only advice.
+    fn uncache(&self, _name: &str) {}
 
     /// The first `most` bytes of a file, or all if it has fewer.
     fn read(&self, name: &str, most: usize) -> io::Result<Vec<u8>> {
@@ -251,6 +253,13 @@ impl Disk for Directory {
         Ok(bytes)
     }
 
+    #[cfg(target_os = "linux")]
+    fn uncache(&self, name: &str) {
+        if let Ok(file) = File::open(self.names.path(name)) {
+            let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+        }
+    }
+
     fn list(&self, dir: &str) -> io::Result<Vec<(String, u64)>> {
         let mut files = Vec::new();
         for entry in fs::read_dir(self.names.path(dir))? {
@@ -311,8 +320,10 @@ impl Writable for OpenFile {
     /// costs several times the CPU. Only whole pages can, so the two ends go the usual way.
     fn write_parts_at(&self, offset: usize, parts: &[&[u8]]) -> io::Result<Written> {
         let len = parts.iter().map(|part| part.len()).sum::<usize>();
-        let head = offset.next_multiple_of(PAGE) - offset;
-        let pages = head..head + len.saturating_sub(head) / PAGE * PAGE;
+        // A cached end that shared a page with the direct write would force a write-back.
+        let page = rustix::param::page_size();
+        let head = offset.next_multiple_of(page) - offset;
+        let pages = head..head + len.saturating_sub(head) / page * page;
         // If the direct write is refused, the ordinary one either works or gives the error to report.
         if len < LEAST_DIRECT || write_direct(&self.path, offset, parts, pages.clone()).is_err() {
             return write_each(self, offset, within(parts, 0..len));
@@ -368,6 +379,8 @@ fn write_direct(
     use rustix::fs::{Mode, OFlags};
     /// A batch of chunks in one request, and a whole block in a few.
     const STEP: usize = 5 << 18;
+    /// No device needs memory to be aligned to more.
+    const PAGE: usize = 4096;
 
     let flags = OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC;
     let file = File::from(rustix::fs::open(path, flags, Mode::empty())?);

@@ -50,6 +50,7 @@ mod lookup;
 mod migration;
 mod newest;
 mod outline;
+mod parts;
 mod reading;
 mod record;
 mod rehearsal;
@@ -92,6 +93,7 @@ use self::log::{Log, Opened};
 pub use self::migration::Opening;
 use self::newest::Newest;
 pub use self::outline::Outline;
+use self::parts::KnownParts;
 pub use self::reading::{Condition, ReadError};
 use self::record::Record;
 pub use self::record::{Fact, Header, Label, Segment, Start};
@@ -129,13 +131,14 @@ pub enum OpenError {
 /// One node's durable state.
 ///
 /// Locks are taken in this order: a height's draft, `rival_files`, `segments` or `evidence`, `commits` or `log`, `reserve`,
-/// `ledger`, `unsound`.
+/// `parts`, `ledger`, `unsound`.
 pub struct Store {
     disk: Arc<dyn Disk>,
     /// The key of this node's checksums.
     owner: [u8; 32],
     drafts: Drafts,
     newest: Newest,
+    parts: KnownParts,
     commits: GroupCommit,
     log: Mutex<Log>,
     reserve: Reserve,
@@ -209,6 +212,7 @@ impl Store {
             owner: label.owner(),
             drafts: Drafts::default(),
             newest: Newest::default(),
+            parts: KnownParts::default(),
             commits: GroupCommit::new(ledger.clone()),
             log: Mutex::new(log),
             reserve,

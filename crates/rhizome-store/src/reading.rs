@@ -93,6 +93,17 @@ impl Store {
         stored.iter().filter(has_vanished).map(Header::name).collect()
     }
 
+    /// Drops a block's file from the system's cache, which would hide damage from a check, and which the check would fill.
+    pub fn uncache(&self, name: BlockName) {
+        let is_by_hash = self.ledger().by_hash(name).is_some();
+        let file = if is_by_hash {
+            blocks::rival_file_name(name)
+        } else {
+            blocks::file_name(name.height.0)
+        };
+        self.disk.uncache(&file);
+    }
+
     /// The chunks of a delivered block, if it is so new that they are still in memory.
     pub fn in_memory(&self, height: u64) -> Option<Vec<Bytes>> {
         self.newest.get(self.ledger().delivered(height)?)

@@ -19,6 +19,10 @@ impl<D: Disk> Disk for SlowSyncs<D> {
         self.0.read_parts(name, parts)
     }
 
+    fn uncache(&self, name: &str) {
+        self.0.uncache(name);
+    }
+
     fn list(&self, dir: &str) -> io::Result<Vec<(String, u64)>> {
         self.0.list(dir)
     }

@@ -12,7 +12,7 @@ use rhizome_multicast::output::{Output, Report};
 use rhizome_multicast::score::Observation;
 use rhizome_multicast::slot::Sender;
 use rhizome_multicast::time::{LIVE_FOR, Timer};
-use rhizome_multicast::transfer::Transfer;
+use rhizome_multicast::transfer::{Stage, Transfer};
 use rhizome_wire::header::{SignedHeader, UnknownFormat};
 use rhizome_wire::names::{BlockName, Height};
 use rhizome_wire::wire::{Feedback, Frame, PieceHead};
@@ -420,6 +420,14 @@ impl<B: Backend> Mesh<B> {
                 || now - entry.listed_at < LIVE_FOR
                 || self.inventories.is_on_offer(height)
         })
+    }
+
+    /// Whether a live block is on its way to the disk, which should then be left to that.
+    pub fn awaits_live_block(&self, now: Time) -> bool {
+        self.multicast
+            .transfers
+            .blocks()
+            .any(|block| block.is_live(now) && block.stage() != Stage::Stored)
     }
 
     /// Whether the block that is listed at a height has been delivered, although its file may be lost since.

@@ -32,6 +32,12 @@ pub fn requested(headers: &HeaderMap, len: usize) -> Result<Option<Range<usize>>
     }
 }
 
+/// Makes an answer with a `range` of a block of `len` bytes a 206.
+pub fn partial(range: &Range<usize>, len: usize, part: impl IntoResponse) -> Response {
+    let place = format!("bytes {}-{}/{len}", range.start, range.end - 1);
+    (StatusCode::PARTIAL_CONTENT, [(header::CONTENT_RANGE, place)], part).into_response()
+}
+
 /// A range of the bytes that `parts` make one after another. Nothing is copied.
 pub fn cut(parts: &[Bytes], range: Range<usize>) -> Vec<Bytes> {
     let mut end = 0;

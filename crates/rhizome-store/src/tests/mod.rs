@@ -25,6 +25,8 @@ mod inherited;
 #[cfg(test)]
 mod migration;
 #[cfg(test)]
+mod parts;
+#[cfg(test)]
 mod real_disk;
 #[cfg(test)]
 mod records;

@@ -52,6 +52,34 @@ fn a_delivery_has_its_producer_and_note_before_and_after_a_restart() {
 }
 
 #[test]
+fn a_head_reads_nothing_and_a_range_only_its_part_which_is_checked() {
+    let network = Network::ready(2);
+    network.spread(1..=4);
+    let (node, bytes) = (&network.nodes[1], block(1));
+    let get = |range| node.request("GET", "/v1/blocks/1", &[("range", range)], &[]);
+    assert!(get("bytes=0-9").body == bytes[..10]);
+    let file = node.files.data_dir.join("blocks/1");
+    let mut spoilt = std::fs::read(&file).unwrap();
+    let mut places =
+        spoilt.windows(64).enumerate().filter(|(_, there)| *there == &bytes[199_900..199_964]);
+    let at = places.next().unwrap().0;
+    spoilt[at] ^= 1;
+    std::fs::write(&file, spoilt).unwrap();
+
+    let head = ureq::head(format!("http://{}/v1/blocks/1", node.files.api));
+    let head = head.config().proxy(None).build().call().unwrap();
+    assert_eq!(head.headers()["content-length"], "200000");
+    assert_eq!(head.headers()["rhizome-block"], format!("1-{}", BlockHash::of(&bytes)));
+    assert!(get("bytes=10-19").body == bytes[10..20]);
+    // A read of the whole block would have found the damage, and had it mended.
+    assert_ne!(std::fs::read(&file).unwrap()[at], bytes[199_900]);
+    let mended = eventually("the damaged part is mended", || {
+        Some(get("bytes=199900-199909")).filter(|answer| answer.status != 503)
+    });
+    assert!(mended.status == 206 && mended.body == bytes[199_900..199_910]);
+}
+
+#[test]
 fn a_range_gives_those_bytes_from_memory_and_from_disk() {
     let network = Network::ready(2);
     network.spread(1..=4);
