@@ -272,6 +272,7 @@ fn epoch_vectors() -> Vec<(&'static str, Vec<u8>)> {
         heights: heights.clone(),
         is_second_hand: true,
         wants_proven: true,
+        is_for_office: false,
         room: 4,
     };
     let (closed, names) = (vec![Height(3)..=Height(4)], vec![name(9, 7, true), name(7, 6, false)]);

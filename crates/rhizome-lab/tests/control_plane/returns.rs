@@ -1,6 +1,5 @@
 //! What a witness owes after a start: the blocks that others may have confirmed, and no producer's strays.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -188,7 +187,7 @@ fn a_handover_confirms_no_loser_that_a_restarted_witness_has_inherited() {
 }
 
 /// Whether `rhizome status` would find no fault with the node's office.
-fn is_healthy(net: &Net, node: usize) -> bool {
+pub fn is_healthy(net: &Net, node: usize) -> bool {
     let status = net.nodes[node].mesh.as_ref().and_then(|mesh| mesh.epoch_status());
     status.is_some_and(|status| {
         status.is_in_office && status.blocks_to_copy == 0 && !status.is_changing
@@ -558,48 +557,4 @@ fn short_windows_that_are_replaced_in_turn_keep_all_that_a_probation_keeps() {
             assert_eq!(lacked.count(), 0, "at node {node}, empty: {is_empty}, {verdict:?}");
         }
     }
-}
-
-/// Open: see `journal/bugs/nd1-receipt-outlives-its-disk.md`.
-#[test]
-#[should_panic = "it lacks a confirmed block"]
-fn a_witness_stores_a_block_that_the_receipt_of_its_lost_disk_confirms_after_its_return() {
-    [true, false].into_iter().for_each(|is_empty| lose_a_disk_in_mid_wait(0..4, is_empty, 0));
-}
-
-#[test]
-#[should_panic = "it lacks a confirmed block"]
-fn so_it_does_if_no_other_witness_had_the_block_at_its_return() {
-    lose_a_disk_in_mid_wait(2..6, true, 0);
-}
-
-#[test]
-fn a_witness_that_stays_down_for_a_whole_wait_lacks_no_such_block() {
-    [true, false].into_iter().for_each(|is_empty| lose_a_disk_in_mid_wait(2..6, is_empty, 11_000));
-}
-
-/// Node 3 gives a receipt and loses its disk. One other witness refuses the block, and the rest but its producer are slow.
-fn lose_a_disk_in_mid_wait(witnesses: Range<usize>, is_empty: bool, down_ms: u64) {
-    let mut net = running(witnesses.end, staked(witnesses.end, witnesses.clone()));
-    let backup = net.nodes[3].disk.clone();
-    let others = Vec::from_iter(witnesses.filter(|node| ![0, 3].contains(node)));
-    judge(&mut net, others[0], Admission::Ignore);
-    others[1..].iter().for_each(|&node| judge(&mut net, node, Admission::Later));
-    assert_eq!(net.publish(0, 1, bytes(1, 1000, 0)), Ok(()));
-    net.run(10);
-    net.begin_confirming(0, 1);
-    net.run(1000);
-    net.stop(3);
-    net.run(down_ms);
-    net.nodes[3].disk = if is_empty { Default::default() } else { backup };
-    net.start(3);
-    judge(&mut net, 3, Admission::Ignore);
-    net.run(4000);
-    others[1..].iter().for_each(|&node| judge(&mut net, node, Admission::Relay));
-    let is_confirmed =
-        net.run_until(4000, |net| net.nodes[0].confirmations.iter().any(|it| it.is_safe()));
-    assert_eq!(is_confirmed, down_ms == 0);
-    assert!(net.run_until(60_000, |net| is_healthy(net, 3)));
-    let has_it = net.nodes[3].disk.has_file(name(&net, 0, 1));
-    assert!(has_it || !is_confirmed, "it lacks a confirmed block, from an empty disk: {is_empty}");
 }

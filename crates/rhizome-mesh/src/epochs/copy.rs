@@ -133,6 +133,9 @@ impl Copy {
         }
         self.asked = members.keys().copied().collect();
         let mut requests = self.survey.poll_round(now, members.keys().copied());
+        for (_, request) in &mut requests {
+            request.is_for_office = true;
+        }
         if self.owed.count > 0 && now - self.floors_at >= FLOORS_EVERY {
             self.floors_at = now;
             requests.extend(

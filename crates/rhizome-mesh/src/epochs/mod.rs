@@ -117,6 +117,8 @@ pub(crate) struct Epochs {
     copy: Option<Copy>,
     /// Inherited blocks that cannot have been confirmed, for the table to forget.
     pub refuted: Vec<BlockName>,
+    /// See [`Mesh::calm_since`](crate::Mesh::calm_since).
+    pub calm_since: Time,
 }
 
 impl Epochs {
@@ -151,6 +153,7 @@ impl Epochs {
             fetch: None,
             copy: None,
             refuted: Vec::new(),
+            calm_since: now,
         }
     }
 

@@ -113,6 +113,9 @@ impl<B: Backend> Mesh<B> {
             Frame::Canvass(canvass) => self.handle_canvass(now, from, &canvass),
             Frame::Tallies(tallies) => self.handle_tallies(now, peer, tallies),
             Frame::NamesRequest(request) => {
+                if request.is_for_office && self.witnesses().contains(&key) {
+                    self.epochs.calm_since = now;
+                }
                 let (epochs, table) = (&self.epochs, &self.table);
                 let seat = (epochs.post(), epochs.limits());
                 if let Some(names) = answers::names(&request, seat, epochs.doubted(table), table) {

@@ -35,6 +35,12 @@ impl<B: Backend> Mesh<B> {
         self.epochs.post()
     }
 
+    /// Since when this node has denied no block to a witness that may have been back with another disk. A start stands
+    /// for any such answer before it.
+    pub fn calm_since(&self) -> Time {
+        self.epochs.calm_since
+    }
+
     /// The epoch, and which of its witnesses are up.
     pub fn epoch_status(&self) -> Option<EpochStatus> {
         self.epochs.status()

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rhizome_mesh::{Backend, Height, Mesh, Message, PublicKey, Time};
 
 use super::claims::Claims;
-use super::wire::{MAX_NAMES, Said};
+use super::wire::{Giver, MAX_NAMES, Said};
 use super::witnesses::office_of;
 
 /// A receipt is sent as often as it was asked for, up to this.
@@ -36,13 +36,33 @@ struct Asker {
     used_at: Time,
 }
 
-#[derive(Default)]
 pub(super) struct Askers {
+    incarnation: u32,
     by_key: BTreeMap<PublicKey, Asker>,
     copy_at: Option<Time>,
 }
 
 impl Askers {
+    pub fn new(incarnation: u32) -> Askers {
+        Askers { incarnation, by_key: BTreeMap::new(), copy_at: None }
+    }
+
+    /// What goes with this node's receipts for an asker.
+    pub fn giver<B: Backend>(
+        &self,
+        now: Time,
+        mesh: &Mesh<B>,
+        claims: &Claims,
+        asker: &PublicKey,
+    ) -> Giver {
+        Giver {
+            office: office_of(mesh),
+            claim: claims.of(asker).claim.number as u16,
+            incarnation: self.incarnation,
+            calm_s: (now - mesh.calm_since()).as_secs().try_into().unwrap_or(u16::MAX),
+        }
+    }
+
     /// Takes in a request with heights for which this node has nothing to say yet. It `is_answered` if it had others.
     pub fn handle_request(
         &mut self,
@@ -105,7 +125,8 @@ impl Askers {
     /// Sends one copy of the receipts that are due.
     fn send<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>, claims: &Claims) {
         self.copy_at = None;
-        for (key, asker) in self.by_key.iter_mut().filter(|(_, asker)| !asker.due.is_empty()) {
+        let mut by_key = std::mem::take(&mut self.by_key);
+        for (key, asker) in by_key.iter_mut().filter(|(_, asker)| !asker.due.is_empty()) {
             let is_linked = is_neighbour(now, mesh, key);
             let request = asker.requests.pop_back().filter(|_| !is_linked);
             if request.is_none() && !is_linked {
@@ -124,13 +145,14 @@ impl Askers {
             }
             if !names.is_empty() {
                 let receipts =
-                    Said::Receipts(office_of(mesh), claims.of(key).claim.number, names).to_vec();
+                    Said::Receipts(self.giver(now, mesh, claims, key), None, names).to_vec();
                 match request {
                     Some((request, _)) => mesh.reply(now, &request, &receipts),
                     None => mesh.send_message(now, key, &receipts),
                 }
             }
         }
+        self.by_key = by_key;
     }
 }
 

@@ -21,12 +21,13 @@ mod pages;
 mod prospects;
 mod recall;
 mod receipts;
+mod stability;
 mod starts;
 mod unconfirmed;
 mod wire;
 mod witnesses;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Deref;
 
 use bytes::Bytes;
@@ -39,9 +40,9 @@ use self::claims::Claims;
 use self::pages::Pages;
 use self::recall::Recall;
 pub use self::receipts::Confirmation;
-use self::receipts::{Call, Receipts};
+use self::receipts::{Call, MAX_WAITING, Receipts};
 use self::unconfirmed::Unconfirmed;
-use self::wire::{CLOSED, DECLINED, History, MAX_RUNS, Said};
+use self::wire::{CLOSED, DECLINED, Giver, History, MAX_RUNS, Said};
 pub(crate) use self::witnesses::cannot_reach_its_witnesses;
 use self::witnesses::{Witnesses, office_of};
 use crate::store::{Ledger, Start};
@@ -90,6 +91,8 @@ pub struct Chain {
     ended: VecDeque<Confirmation>,
     confirmed: VecDeque<BlockName>,
     askers: Askers,
+    /// When this process was first cleared to sign each of its newest heights. No receipt for those blocks is older.
+    cleared_at: BTreeMap<Height, Time>,
     /// See [`crate::Config::insists_on_copies`].
     pub(crate) insists_on_copies: bool,
 }
@@ -100,7 +103,9 @@ impl Chain {
         let recall = Recall::new(nonce, ledger.start(&config.identity.key()));
         let (claims, pages) = (Claims::recover(claims), Pages::new(nonce));
         let witnesses = Witnesses::unknown(config);
-        let (receipts, unattended, unconfirmed, ended, confirmed, askers) = Default::default();
+        let drawn = u128::from_be_bytes(nonce);
+        let [receipts, unattended] = [drawn, drawn >> 64].map(|seed| Receipts::new(seed as u64));
+        let (unconfirmed, ended, confirmed, cleared_at) = Default::default();
         Chain {
             witnesses,
             recall,
@@ -111,7 +116,8 @@ impl Chain {
             unconfirmed,
             ended,
             confirmed,
-            askers,
+            askers: Askers::new(drawn as u32),
+            cleared_at,
             insists_on_copies: false,
         }
     }
@@ -210,6 +216,10 @@ impl Chain {
             mesh.knows_if_left_behind(now, height)
                 .map_err(|reason| PublishError::NotReady(reason.into()))?;
             self.recall.starts.handle_signing(height);
+            self.cleared_at.entry(height).or_insert(now);
+            if self.cleared_at.len() > MAX_WAITING {
+                self.cleared_at.pop_first();
+            }
             Ok(())
         }
     }
@@ -243,6 +253,7 @@ impl Chain {
             &self.witnesses,
             Call {
                 name,
+                signed_after: self.signed_after(mesh, name),
                 may_have_used,
                 was_confirmed,
                 was_left_behind,
@@ -289,14 +300,14 @@ impl Chain {
         self.follow_roster(mesh);
         let (from, witnesses) = (message.from, &self.witnesses);
         match Said::parse(&message.bytes) {
-            Some(Said::Receipts(office, number, names)) => {
-                self.look_for_twin(mesh, (from, number), &names);
-                self.handle_receipts(now, mesh, (from, office), names)
+            Some(Said::Receipts(giver, stamp, names)) => {
+                self.look_for_twin(mesh, (from, giver.claim), &names);
+                self.handle_receipts(now, mesh, (from, giver, stamp), names)
             }
             Some(Said::History(nonce, history)) => {
                 self.recall.handle_history(now, mesh, witnesses, (from, nonce, history))
             }
-            Some(Said::ReceiptsRequest(_, names)) => {
+            Some(Said::ReceiptsRequest(_, stamp, names)) => {
                 let receipt = |name: BlockName| match mesh.vouched(name.height) {
                     _ if mesh.rules_out(name) => Some(BlockName { hash: CLOSED.into(), ..name }),
                     Some(held) => records.vouches_for(held).then_some(held),
@@ -315,12 +326,8 @@ impl Chain {
                     self.askers.handle_request(now, message, &later, !receipts.is_empty());
                 }
                 if !receipts.is_empty() {
-                    let number = self.claims.of(&from).claim.number;
-                    mesh.reply(
-                        now,
-                        message,
-                        &Said::Receipts(office_of(mesh), number, receipts).to_vec(),
-                    );
+                    let giver = self.askers.giver(now, mesh, &self.claims, &from);
+                    mesh.reply(now, message, &Said::Receipts(giver, stamp, receipts).to_vec());
                 }
             }
             Some(Said::HistoryRequest(nonce, _, claim)) => {
@@ -356,9 +363,17 @@ impl Chain {
             .min(self.askers.poll_timeout())
     }
 
-    /// The message that says that its sender has this block synced, is in office in this epoch, and has no claim.
+    /// The message that says that its sender has this block synced, is in office in this epoch, has long been calm, and has no claim.
     pub fn receipt(office: Digest, name: BlockName) -> Vec<u8> {
-        Said::Receipts(office, 0, vec![name]).to_vec()
+        let giver = Giver { office, claim: 0, incarnation: 0, calm_s: u16::MAX };
+        Said::Receipts(giver, None, vec![name]).to_vec()
+    }
+
+    /// A time before which a block did not exist, if this process has signed it.
+    fn signed_after<B: Backend>(&self, mesh: &Mesh<B>, name: BlockName) -> Option<Time> {
+        let header = mesh.header(name.height).filter(|header| header.name() == name)?;
+        let is_own = header.fields().producer == mesh.config().identity.key();
+        self.cleared_at.get(&name.height).copied().filter(|_| is_own)
     }
 
     /// Answers the producers whose claims are synced.
@@ -410,7 +425,7 @@ impl Chain {
     fn look_for_twin<B: Backend>(
         &mut self,
         mesh: &Mesh<B>,
-        (from, number): (PublicKey, u64),
+        (from, number): (PublicKey, u16),
         names: &[BlockName],
     ) {
         if self.witnesses.contains(&from) && !self.recall.starts.has_won_with(number) {
@@ -425,15 +440,16 @@ impl Chain {
         &mut self,
         now: Time,
         mesh: &mut Mesh<B>,
-        (from, office): (PublicKey, Digest),
+        (from, giver, stamp): (PublicKey, Giver, Option<u64>),
         names: Vec<BlockName>,
     ) {
+        let office = giver.office;
         if self.witnesses.contains(&from) && !self.witnesses.are_in(office) {
             mesh.call_roll(now);
         }
         self.unconfirmed.handle_receipts(now, &self.witnesses, (from, office), &names);
         for receipts in [&mut self.receipts, &mut self.unattended] {
-            receipts.handle_receipts(now, mesh, &self.witnesses, (from, office, &names));
+            receipts.handle_receipts(now, mesh, &self.witnesses, (from, giver, stamp), &names);
         }
         self.end_waits(now, mesh);
     }
@@ -454,6 +470,7 @@ impl Chain {
             let may_have_used = self.recall.may_have_used(name.height, &self.witnesses);
             let call = Call {
                 name,
+                signed_after: self.signed_after(mesh, name),
                 may_have_used,
                 was_confirmed: false,
                 was_left_behind: false,

@@ -79,10 +79,10 @@ impl Starts {
         self.stage == Stage::Won || self.is_overridden
     }
 
-    /// Whether a witness that shows a claim with this number knows of no later start. Until its rounds are won, a
+    /// Whether a witness that shows a claim whose number has these low bits knows of no later start. Until its rounds are won, a
     /// process shares its number with every copy of its disk.
-    pub fn has_won_with(&self, number: u64) -> bool {
-        self.stage == Stage::Won && self.claim.number == number
+    pub fn has_won_with(&self, number: u16) -> bool {
+        self.stage == Stage::Won && self.claim.number as u16 == number
     }
 
     pub fn is_outdated(&self) -> bool {

@@ -16,6 +16,8 @@ const HISTORY_REQUEST: u8 = 3;
 const HISTORY: u8 = 4;
 const PAGE: u8 = 5;
 const PAGE_READ: u8 = 6;
+const STAMPED_RECEIPTS: u8 = 7;
+const STAMPED_REQUEST: u8 = 8;
 
 /// The most blocks that one message names.
 pub const MAX_NAMES: usize = 16;
@@ -35,17 +37,29 @@ pub const CLOSED: [u8; 32] = [0xff; 32];
 #[derive(Debug, PartialEq, Eq)]
 pub enum Said<'a> {
     /// The sender has synced these blocks, each as the one block of its height, unless the hash is [`DECLINED`]
-    /// or [`CLOSED`]. The digest is of the epoch in which it is in office, or all zeros. The number is that of
-    /// the addressee's highest claim.
-    Receipts(Digest, u64, Vec<BlockName>),
-    /// Asks for the receipts at the heights of these blocks. The digest is of the asker's epoch.
-    ReceiptsRequest(Digest, Vec<BlockName>),
+    /// or [`CLOSED`]. The number is the stamp of the request, if that had one.
+    Receipts(Giver, Option<u64>, Vec<BlockName>),
+    /// Asks for the receipts at the heights of these blocks. The digest is of the asker's epoch, and the number is a stamp.
+    ReceiptsRequest(Digest, Option<u64>, Vec<BlockName>),
     HistoryRequest(Nonce, Digest, SignedClaim),
     History(Nonce, History<'a>),
     /// The digest of all the sender's claims, and some of them.
     Page(Digest, Vec<(PublicKey, SignedClaim)>),
     /// The digest of all the sender's claims, once it has read a page.
     PageRead(Digest),
+}
+
+/// What a node says of itself with its receipts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Giver {
+    /// The epoch in which the node is in office, or all zeros.
+    pub office: Digest,
+    /// The low bits of the number of the addressee's highest claim.
+    pub claim: u16,
+    /// Drawn at each start.
+    pub incarnation: u32,
+    /// For how many whole seconds the node has been [calm](rhizome_mesh::Mesh::calm_since), or the most that fit.
+    pub calm_s: u16,
 }
 
 /// What a witness has delivered.
@@ -69,10 +83,20 @@ impl Said<'_> {
     pub fn parse(mut bytes: &[u8]) -> Option<Said<'_>> {
         let rest = &mut bytes;
         Some(match rest.try_get_u8().ok()? {
-            RECEIPTS => Said::Receipts(take(rest)?, rest.try_get_u64().ok()?, parse_names(rest)?),
-            RECEIPTS_REQUEST => {
+            kind @ (RECEIPTS | STAMPED_RECEIPTS) => {
+                let giver = Giver {
+                    office: take(rest)?,
+                    claim: rest.try_get_u16().ok()?,
+                    incarnation: rest.try_get_u32().ok()?,
+                    calm_s: rest.try_get_u16().ok()?,
+                };
+                let stamp = (kind == STAMPED_RECEIPTS).then(|| rest.try_get_u64());
+                Said::Receipts(giver, stamp.transpose().ok()?, parse_names(rest)?)
+            }
+            kind @ (RECEIPTS_REQUEST | STAMPED_REQUEST) => {
                 let (epoch, _padding) = (take(rest)?, take::<8>(rest)?);
-                Said::ReceiptsRequest(epoch, parse_names(rest)?)
+                let stamp = (kind == STAMPED_REQUEST).then(|| rest.try_get_u64());
+                Said::ReceiptsRequest(epoch, stamp.transpose().ok()?, parse_names(rest)?)
             }
             HISTORY_REQUEST => {
                 Said::HistoryRequest(take(rest)?, take(rest)?, SignedClaim::parse(rest)?)
@@ -98,11 +122,19 @@ impl Said<'_> {
     pub fn to_vec(&self) -> Vec<u8> {
         let mut out = Vec::new();
         match self {
-            Said::Receipts(office, number, names) => {
-                put_names(&mut out, RECEIPTS, office, *number, names)
+            Said::Receipts(giver, stamp, names) => {
+                out.put_u8(if stamp.is_some() { STAMPED_RECEIPTS } else { RECEIPTS });
+                out.put_slice(&giver.office);
+                out.put_u16(giver.claim);
+                out.put_u32(giver.incarnation);
+                out.put_u16(giver.calm_s);
+                put_names(&mut out, *stamp, names);
             }
-            Said::ReceiptsRequest(epoch, names) => {
-                put_names(&mut out, RECEIPTS_REQUEST, epoch, 0, names)
+            Said::ReceiptsRequest(epoch, stamp, names) => {
+                out.put_u8(if stamp.is_some() { STAMPED_REQUEST } else { RECEIPTS_REQUEST });
+                out.put_slice(epoch);
+                out.put_bytes(0, 8);
+                put_names(&mut out, *stamp, names);
             }
             Said::HistoryRequest(nonce, epoch, claim) => {
                 out.put_u8(HISTORY_REQUEST);
@@ -147,10 +179,10 @@ fn parse_names(rest: &mut &[u8]) -> Option<Vec<BlockName>> {
     rest.is_empty().then_some(names)
 }
 
-fn put_names(out: &mut Vec<u8>, kind: u8, epoch: &Digest, number: u64, names: &[BlockName]) {
-    out.put_u8(kind);
-    out.put_slice(epoch);
-    out.put_u64(number);
+fn put_names(out: &mut Vec<u8>, stamp: Option<u64>, names: &[BlockName]) {
+    if let Some(stamp) = stamp {
+        out.put_u64(stamp);
+    }
     for name in names {
         out.put_u64(name.height.0);
         out.put_slice(&name.hash.0);
@@ -160,6 +192,8 @@ fn put_names(out: &mut Vec<u8>, kind: u8, epoch: &Digest, number: u64, names: &[
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const GIVER: Giver = Giver { office: [2; 16], claim: 6, incarnation: 8, calm_s: 10 };
 
     #[test]
     fn the_longest_answers_read_back_and_are_no_longer_than_their_questions() {
@@ -171,8 +205,15 @@ mod tests {
             runs: vec![4..=u64::MAX; MAX_RUNS],
             header: &[5; 384],
         };
+        let receipts = |stamp| {
+            [
+                Said::ReceiptsRequest([2; 16], stamp, names.clone()),
+                Said::Receipts(GIVER, stamp, names.clone()),
+            ]
+        };
         for pair in [
-            [Said::ReceiptsRequest([2; 16], names.clone()), Said::Receipts([2; 16], 6, names)],
+            receipts(None),
+            receipts(Some(11)),
             [
                 Said::HistoryRequest([1; 16], [2; 16], SignedClaim::NONE),
                 Said::History([1; 16], history),
@@ -187,7 +228,7 @@ mod tests {
     #[test]
     fn a_message_that_is_cut_short_or_names_too_much_is_ignored() {
         let names = vec![BlockName { height: Height(7), hash: BlockHash([9; 32]) }; MAX_NAMES + 1];
-        let too_many = Said::Receipts([2; 16], 6, names).to_vec();
+        let too_many = Said::Receipts(GIVER, None, names).to_vec();
         let history = History {
             office: [2; 16],
             claim: SignedClaim::NONE,

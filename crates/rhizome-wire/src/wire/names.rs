@@ -29,6 +29,8 @@ pub struct NamesRequest {
     pub is_second_hand: bool,
     /// The answer is to list the [proven](Names::proven) heights too.
     pub wants_proven: bool,
+    /// The sender is taking office or returning to it, and rules out the blocks that too few name.
+    pub is_for_office: bool,
     /// The bytes that the answer may spend on spans and names. The request is padded, so that it is no
     /// shorter than the answer.
     pub room: usize,
@@ -78,7 +80,8 @@ impl NamesRequest {
     pub fn new(stamp: u64, heights: Span) -> NamesRequest {
         let more = heights.end().0.saturating_sub(heights.start().0).min(Self::MAX_ROOM as u64);
         let room = (Self::MIN_ROOM + more as usize * MAX_NAME_LEN).min(Self::MAX_ROOM);
-        NamesRequest { stamp, heights, is_second_hand: false, wants_proven: false, room }
+        let [is_second_hand, wants_proven, is_for_office] = [false; 3];
+        NamesRequest { stamp, heights, is_second_hand, wants_proven, is_for_office, room }
     }
 
     /// The answer of a node that has these `closed` heights and `names`, both highest first and neither limited
@@ -155,15 +158,19 @@ impl NamesRequest {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<NamesRequest, Malformed> {
         let (stamp, heights) = (rest.try_get_u64()?, take_heights(rest)?);
         let flags = rest.try_get_u8()?;
-        let (is_second_hand, wants_proven) = (flags & 1 != 0, flags & 2 != 0);
+        let [is_second_hand, wants_proven, is_for_office] = [1, 2, 4].map(|bit| flags & bit != 0);
         let room = std::mem::take(rest).len().checked_sub(ANSWER_EXTRA).ok_or(Malformed)?;
-        Ok(NamesRequest { stamp, heights, is_second_hand, wants_proven, room })
+        Ok(NamesRequest { stamp, heights, is_second_hand, wants_proven, is_for_office, room })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_u64(self.stamp);
         put_heights(out, &self.heights);
-        out.put_u8(u8::from(self.is_second_hand) | u8::from(self.wants_proven) << 1);
+        out.put_u8(
+            u8::from(self.is_second_hand)
+                | u8::from(self.wants_proven) << 1
+                | u8::from(self.is_for_office) << 2,
+        );
         out.put_bytes(0, ANSWER_EXTRA + self.room);
     }
 }
