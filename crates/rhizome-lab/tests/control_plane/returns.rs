@@ -298,24 +298,22 @@ fn restart_beside_a_stray(nodes: &[usize]) -> Duration {
 }
 
 #[test]
-fn an_emptied_one_of_two_witnesses_hears_the_producer_whose_block_it_has_confirmed_alone() {
+fn one_of_two_witnesses_confirms_nothing_so_an_emptied_one_denies_no_confirmed_block() {
     lose_one_of_two_witnesses(true, false);
 }
 
 #[test]
-fn so_does_a_restored_one() {
+fn nor_does_a_restored_one() {
     lose_one_of_two_witnesses(false, false);
 }
 
 #[test]
-fn so_it_does_after_a_fourth_member_has_joined() {
+fn nor_does_an_emptied_one_after_a_fourth_member_has_joined() {
     lose_one_of_two_witnesses(true, true);
 }
 
-/// Open: see `journal/bugs/ka3-one-of-two-witnesses-denies-a-block.md`.
 #[test]
-#[should_panic = "the block is denied"]
-fn and_so_does_a_restored_one_then() {
+fn nor_does_a_restored_one_then() {
     lose_one_of_two_witnesses(false, true);
 }
 
@@ -326,7 +324,10 @@ fn lose_one_of_two_witnesses(is_empty: bool, has_grown: bool) {
     let backup = net.nodes[1].disk.clone();
     net.stop(2);
     net.run(10_000);
-    assert_eq!(put(&mut net, 0, 1), Ok(()));
+    assert_eq!(put(&mut net, 0, 1), Err("Unconfirmed { copies: 1, needed: 2 }".into()));
+    assert_eq!(net.get(1, 1), "200", "blocks flow meanwhile");
+    net.start(2);
+    assert!(net.confirm(0, 1).is_safe());
     net.stop(0);
     if has_grown {
         net.reload(&roster(all, Schedule::Any));
@@ -334,7 +335,7 @@ fn lose_one_of_two_witnesses(is_empty: bool, has_grown: bool) {
     net.nodes[1].disk = if is_empty { Default::default() } else { backup };
     (1..3).for_each(|node| net.start(node));
     net.run(20_000);
-    assert_eq!([1, 2].map(|node| net.request(node, 1)), ["not_ready"; 2], "the block is denied");
+    assert_eq!([1, 2].map(|node| net.request(node, 1)), ["200"; 2], "the block is denied");
     net.start(0);
     assert!(net.run_until(30_000, |net| {
         (0..3).all(|node| net.is_ready(node) && net.get(node, 1) == "200")

@@ -39,7 +39,7 @@ use rhizome_multicast::config::Config;
 use rhizome_multicast::event::{Origin, Recovered};
 use rhizome_multicast::report::EpochStatus;
 use rhizome_multicast::time::{LISTEN_FOR, SAVE_EVERY};
-use rhizome_overlay::{Genesis, Pin, PublicKey, Roster, Standing, WitnessSet};
+use rhizome_overlay::{Genesis, PublicKey, Roster, Standing, WitnessSet};
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::Spans;
 use rhizome_wire::wire::{Digest, Frame, Names, Phase, Post};
@@ -429,7 +429,7 @@ impl Epochs {
         &mut self,
         now: Time,
         stamp: u64,
-        (cut_off, pins): (&[PublicKey], &[Pin]),
+        cut_off: &[PublicKey],
         own: &Holdings<'_>,
     ) -> Vec<(PeerId, Frame<'static>)> {
         let (roster, next_height) = (own.table.roster(), own.next_height());
@@ -452,7 +452,7 @@ impl Epochs {
             if let Some(epoch) = self.next_epoch(now, &mut requests) {
                 self.move_to(now, epoch);
             } else if self.is_candidate() {
-                self.take_office(now, stamp, (cut_off, pins), own, &mut requests);
+                self.take_office(now, stamp, cut_off, own, &mut requests);
             }
         }
         let wanted = if self.is_listening(now) { self.concerned().collect() } else { Vec::new() };
@@ -657,7 +657,7 @@ impl Epochs {
         &mut self,
         now: Time,
         stamp: u64,
-        (cut_off, pins): (&[PublicKey], &[Pin]),
+        cut_off: &[PublicKey],
         own: &Holdings<'_>,
         requests: &mut Vec<(PublicKey, Frame<'static>)>,
     ) {
@@ -669,13 +669,6 @@ impl Epochs {
         let posts = self.concerned().filter_map(|key| Some((key, self.roll.last(&key)?))).collect();
         let awaits_posts = self.concerned().any(|key| self.roll.last(&key).is_none());
         let may_have_served = self.may_be_restored && self.is_under_way(epoch);
-        let third = Candidate::third_member(epoch, roster, post.phase).filter(|key| {
-            let is_in_reach = roster.standing_of(key) == Standing::Public
-                || pins.iter().any(|pin| pin.key == *key);
-            matches!(post.phase, Phase::Empty | Phase::Returning)
-                && is_in_reach
-                && self.is_under_way(epoch)
-        });
         let may_begin = self.line.is_none_or(|line| line.open);
         let candidate = Candidate {
             me: self.me,
@@ -687,7 +680,6 @@ impl Epochs {
             may_begin,
             awaits_posts,
             may_have_served,
-            third,
         };
         let copy = self.copy.get_or_insert_with(|| {
             let has_legacy = *phase == Phase::Migrated && epoch.number == 0;
@@ -712,8 +704,7 @@ impl Epochs {
         let post_of = |key: &PublicKey| self.roll.fresh(now, key).copied();
         let has_moved = |key: &PublicKey| post_of(key).is_some_and(|post| epoch.is_named_by(&post));
         let sources = epoch.predecessors.keys().chain(epoch.witnesses.keys()).filter(has_moved);
-        let sources =
-            sources.chain(copy.legacy_members()).chain(third).filter(|key| *key != self.me);
+        let sources = sources.chain(copy.legacy_members()).filter(|key| *key != self.me);
         let sources = BTreeMap::from_iter(
             sources.filter_map(|key| Some((roster.find(&key)?, post_of(&key)))),
         );

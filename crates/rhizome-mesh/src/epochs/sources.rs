@@ -73,8 +73,6 @@ pub(super) struct Candidate<'a> {
     pub awaits_posts: bool,
     /// The epoch had begun when this process first heard of it, so an old disk may have forgotten an office there.
     pub may_have_served: bool,
-    /// See [`Candidate::third_member`].
-    pub third: Option<PublicKey>,
 }
 
 /// The ways to take office. Each says whose word is enough.
@@ -114,9 +112,6 @@ impl Sources<'_> {
         let names = self.those(votes, |post| epoch.is_named_by(post));
         let has_most_others =
             || witnesses.is_most_besides(|key| *key == me || cut_off.contains(key), &names);
-        if !self.candidate.third.iter().all(&names) {
-            return false;
-        }
         let has_inherited = match self.way {
             Way::Return => return witnesses.is_most(&names) && has_most_others(),
             Way::BareReturn => return witnesses.is_quorum(&names),
@@ -196,15 +191,6 @@ impl Sources<'_> {
 }
 
 impl Candidate<'_> {
-    /// The producer that two witnesses serve in a roster of three. Either confirms its blocks, so one whose disk may
-    /// be old or empty must hear the producer too. An empty one does so in any roster that may have grown from three.
-    pub fn third_member(epoch: &Epoch, roster: &Roster, phase: Phase) -> Option<PublicKey> {
-        let mut producers = roster.producers().iter().map(|&id| roster.member(id).key);
-        let may_have_grown = phase == Phase::Empty && roster.producers().len() == 1;
-        let were_three = epoch.witnesses.len() == 2 && (roster.len() == 3 || may_have_grown);
-        producers.find(|key| were_three && !epoch.witnesses.contains(key))
-    }
-
     /// Whether a returning witness may be in an epoch that has ended, and weighs too much for the others to lead it on:
     /// most of those that have answered, by heads, are in a later one. They have not just abandoned a handover, since
     /// they have taken office there, or have another roster.

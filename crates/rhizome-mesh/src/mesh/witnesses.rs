@@ -175,8 +175,7 @@ impl<B: Backend> Mesh<B> {
         // Another survey may begin at the same time, and must have another stamp.
         let (own, stamp) =
             (Holdings { table: &self.table, gate: &self.gate }, self.polls.stamp(now).swap_bytes());
-        let peers = (self.polls.cut_off(), &self.multicast.config.pins[..]);
-        for (member, request) in self.epochs.handle_upkeep(now, stamp, peers, &own) {
+        for (member, request) in self.epochs.handle_upkeep(now, stamp, self.polls.cut_off(), &own) {
             self.multicast.ask(now, member, &request);
         }
         self.epochs.refuted.drain(..).for_each(|name| self.table.inherited.forget(name));

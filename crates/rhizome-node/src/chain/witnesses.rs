@@ -123,20 +123,11 @@ impl Witnesses {
         let is_rival = |&other: &PeerId| {
             self.roster.member(other).key != self.me && self.roster.may_produce(other, height.0)
         };
-        let may_have_rival = || {
-            self.roster.producers().iter().any(is_rival)
-                || self.epoch.is_none() && self.roster.len() > 3
-        };
+        let may_have_rival =
+            || self.roster.producers().iter().any(is_rival) || self.roster.len() > 3;
         let is_met =
             if may_have_used || self.set.len() == 3 && self.epoch.is_none() && may_have_rival() {
                 self.have_answered(votes, has_it)
-            } else if self.set.len() == 2
-                && self.roster.len() == 3
-                && !self.set.contains(&self.me)
-                && !may_have_rival()
-            {
-                // Three members can spare one. Reads, starts and handovers ask both of two equals, so they meet either.
-                self.set.is_half(votes)
             } else {
                 self.is_quorum(votes, has_it)
             };
