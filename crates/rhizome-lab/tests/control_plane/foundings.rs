@@ -259,9 +259,7 @@ fn members_without_stake_that_name_another_epoch_stop_no_founding() {
     assert_eq!(put(&mut net, 0, 1), Ok(()), "the network never begins");
 }
 
-/// Open: see `journal/bugs/nc1-refounding-abandons-stored-blocks.md`.
 #[test]
-#[should_panic = "only an operator can remove it"]
 fn a_block_that_all_witnesses_of_a_refounding_have_stored_is_spare() {
     let mut net = running(6, staked(6, 0..4));
     (2..4).for_each(|node| net.stop(node));
@@ -276,9 +274,7 @@ fn a_block_that_all_witnesses_of_a_refounding_have_stored_is_spare() {
     assert!(net.nodes[0].disk.abandoned[&1], "only an operator can remove it");
 }
 
-/// Open: see `journal/bugs/nc1-refounding-abandons-stored-blocks.md`.
 #[test]
-#[should_panic = "only an operator can remove it"]
 fn so_is_a_confirmed_one_that_its_producer_has_fetched_after_a_lost_disk() {
     let mut net = running(4, staked(4, 0..4));
     confirm_all(&mut net, [1]);
@@ -291,4 +287,36 @@ fn so_is_a_confirmed_one_that_its_producer_has_fetched_after_a_lost_disk() {
         net.nodes[0].disk.abandoned.values().all(|&is_spare| is_spare),
         "only an operator can remove it"
     );
+}
+
+#[test]
+fn so_is_one_whose_producer_has_a_third_of_the_stake_and_has_closed_the_height_itself() {
+    let mut net = running(6, staked(6, 0..4));
+    (2..4).for_each(|node| net.stop(node));
+    assert!(put(&mut net, 0, 1).is_err());
+    let mut all = members(6, 1);
+    (all[0].stake, all[2].stake, all[3].stake) = (2, 0, 0);
+    net.reload(&refounded(roster(all, Schedule::Any), 1));
+    assert!(net.run_until(120_000, |net| net.nodes[0].disk.abandoned.contains_key(&1)));
+    assert!(net.nodes[0].disk.abandoned[&1], "only an operator can remove it");
+}
+
+#[test]
+fn a_block_that_the_witnesses_of_a_refounding_lack_is_not_spare() {
+    let mut net = running(7, staked(7, 0..4));
+    (2..4).for_each(|node| net.stop(node));
+    (4..7).for_each(|node| net.nodes[node].cut_from = vec![0, 1]);
+    assert!(put(&mut net, 0, 1).is_err());
+    net.stop(0);
+    net.stop(1);
+    net.reload(&refounded(staked(7, 4..7), 1));
+    net.run(20_000);
+    for node in 4..7 {
+        crate::custody::judge(&mut net, node, rhizome_mesh::Admission::Later);
+        net.nodes[node].cut_from.clear();
+    }
+    (0..2).for_each(|node| net.start(node));
+    assert!(net.run_until(120_000, |net| net.nodes[0].disk.abandoned.contains_key(&1)));
+    assert!((4..7).all(|node| !net.nodes[node].disk.blocks.contains_key(&1)));
+    assert!(!net.nodes[0].disk.abandoned[&1], "it may give way");
 }

@@ -42,7 +42,7 @@ use self::recall::Recall;
 pub use self::receipts::Confirmation;
 use self::receipts::{Call, MAX_WAITING, Receipts};
 use self::unconfirmed::Unconfirmed;
-use self::wire::{CLOSED, DECLINED, Giver, History, MAX_RUNS, Said};
+use self::wire::{CLOSED, DECLINED, Giver, History, KEPT, MAX_RUNS, Said};
 pub(crate) use self::witnesses::cannot_reach_its_witnesses;
 use self::witnesses::{Witnesses, office_of};
 use crate::store::{Ledger, Start};
@@ -309,7 +309,10 @@ impl Chain {
             }
             Some(Said::ReceiptsRequest(_, stamp, names)) => {
                 let receipt = |name: BlockName| match mesh.vouched(name.height) {
-                    _ if mesh.rules_out(name) => Some(BlockName { hash: CLOSED.into(), ..name }),
+                    _ if mesh.rules_out(name) => {
+                        let hash = if mesh.has_stored(name) { KEPT } else { CLOSED };
+                        Some(BlockName { hash: hash.into(), ..name })
+                    }
                     Some(held) => records.vouches_for(held).then_some(held),
                     None => {
                         mesh.declines(name).then(|| BlockName { hash: DECLINED.into(), ..name })
@@ -498,8 +501,7 @@ impl Chain {
                 }
                 self.unconfirmed.handle_confirmed(now, mesh, ended.height);
             } else if ended.is_ruled_out {
-                let why = "its witnesses have a rival, or have closed the height";
-                self.unconfirmed.give_up(mesh, ended.height, why);
+                self.unconfirmed.handle_ruled_out(now, mesh, &self.witnesses, ended.height);
             }
         }
     }

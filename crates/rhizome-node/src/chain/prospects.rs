@@ -25,6 +25,8 @@ const IN_REACH_FOR: Duration = Duration::from_secs(25);
 pub(super) struct Say {
     /// Otherwise the node has a rival, has closed the height, or declines the block.
     pub is_copy: bool,
+    /// The node has stored the block, although it has closed the height.
+    pub is_kept: bool,
     pub office: Digest,
     pub at: Time,
 }
@@ -106,12 +108,18 @@ impl Prospects {
 
     /// Whether over half of the weight and `publish_copies` other nodes have stored the block. Each read meets those.
     pub fn is_spread<B: Backend>(&self, mesh: &Mesh<B>, witnesses: &Witnesses) -> bool {
-        let me = mesh.config().identity.key();
+        let (me, is_stored) =
+            (mesh.config().identity.key(), |say: &&Say| say.is_copy || say.is_kept);
         let has_it =
-            |node: &PublicKey| *node == me || self.says.get(node).is_some_and(|say| say.is_copy);
+            |node: &PublicKey| *node == me || self.says.get(node).filter(is_stored).is_some();
         2 * witnesses.weight(&has_it) > witnesses.weight(&|_| true)
-            && self.says.values().filter(|say| say.is_copy).count()
-                >= wanted_copies(mesh, witnesses)
+            && self.says.values().filter(is_stored).count() >= wanted_copies(mesh, witnesses)
+    }
+
+    /// Whether a node keeps the block at a closed height, and the others have yet to have their time to say the same.
+    pub fn may_be_spread(&self, now: Time) -> bool {
+        self.says.values().any(|say| say.is_kept)
+            && self.first_refused_at.is_some_and(|at| now - at < SPREAD_WITHIN)
     }
 }
 

@@ -24,7 +24,7 @@ use tracing::warn;
 
 use super::prospects::{Prospects, Say};
 use super::receipts::MAX_WAITING;
-use super::wire::{CLOSED, DECLINED};
+use super::wire::{CLOSED, DECLINED, KEPT};
 use super::witnesses::Witnesses;
 
 /// How often the guarded blocks are listed anew, and their receipts asked for.
@@ -172,11 +172,13 @@ impl Unconfirmed {
         for name in names {
             let Some(block) = self.blocks.get_mut(&name.height) else { continue };
             let is_copy = *name == block.name;
-            block.prospects.record(from, Say { is_copy, office, at: now });
+            block
+                .prospects
+                .record(from, Say { is_copy, is_kept: name.hash.0 == KEPT, office, at: now });
             if !is_copy {
                 block.judge_at = now;
             }
-            let is_rival = !is_copy && ![CLOSED, DECLINED].contains(&name.hash.0);
+            let is_rival = !is_copy && ![CLOSED, DECLINED, KEPT].contains(&name.hash.0);
             if is_rival && witnesses.contains(&from) && witnesses.are_in(office) {
                 block.with_rivals.insert(from);
                 block.is_beaten = witnesses.are_blocked_by(&|key| block.with_rivals.contains(key));
@@ -194,8 +196,23 @@ impl Unconfirmed {
         }
     }
 
+    /// Witnesses have left a block no quorum. A third of them show that, and it takes most to show that the block is spare.
+    pub fn handle_ruled_out<B: Backend>(
+        &mut self,
+        now: Time,
+        mesh: &mut Mesh<B>,
+        witnesses: &Witnesses,
+        height: Height,
+    ) {
+        let Some(block) = self.blocks.get_mut(&height) else { return };
+        block.is_spare |= block.prospects.is_spread(mesh, witnesses);
+        if block.is_spare || !block.prospects.may_be_spread(now) {
+            self.give_up(mesh, height, "its witnesses have a rival, or have closed the height");
+        }
+    }
+
     /// Stops asking for a block's receipts. One of this node's own is abandoned, unless rivals have beaten it.
-    pub fn give_up<B: Backend>(&mut self, mesh: &mut Mesh<B>, height: Height, why: &str) {
+    fn give_up<B: Backend>(&mut self, mesh: &mut Mesh<B>, height: Height, why: &str) {
         // A block that no review has listed yet comes here again once one has.
         let Some(block) = self.blocks.remove(&height) else { return };
         if block.is_own {
@@ -240,7 +257,7 @@ impl Unconfirmed {
                 Some(height) < newest && self.present.get(node).is_some_and(is_long)
             };
             let (prospects, at) = (&block.prospects, (height, may_have_used(height)));
-            if prospects.lack_a_quorum(judges, at, &pass_over)
+            if prospects.lack_a_quorum(judges, at, &pass_over) && !prospects.may_be_spread(now)
                 || prospects.lack_copies(now, judges, at, &pass_over)
             {
                 hopeless.push(height);

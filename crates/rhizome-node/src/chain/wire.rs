@@ -33,11 +33,13 @@ const HISTORY_LEN: usize =
 pub const DECLINED: [u8; 32] = [0; 32];
 /// In place of a receipt's hash: the sender will never give a receipt at this height.
 pub const CLOSED: [u8; 32] = [0xff; 32];
+/// As [`CLOSED`], and the sender has stored the block that it was asked about.
+pub const KEPT: [u8; 32] = [0xfe; 32];
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Said<'a> {
-    /// The sender has synced these blocks, each as the one block of its height, unless the hash is [`DECLINED`]
-    /// or [`CLOSED`]. The number is the stamp of the request, if that had one.
+    /// The sender has synced these blocks, each as the one block of its height, unless the hash is [`DECLINED`],
+    /// [`CLOSED`] or [`KEPT`]. The number is the stamp of the request, if that had one.
     Receipts(Giver, Option<u64>, Vec<BlockName>),
     /// Asks for the receipts at the heights of these blocks. The digest is of the asker's epoch, and the number is a stamp.
     ReceiptsRequest(Digest, Option<u64>, Vec<BlockName>),
