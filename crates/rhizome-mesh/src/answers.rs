@@ -68,12 +68,13 @@ pub fn names(
             hash,
             previous,
             is_held,
+            is_inherited: false,
         })
     };
     let rival = |entry: &Entry| {
         let height = entry.height();
         let hash = table.stored_rival(height).filter(|_| request.is_second_hand)?.hash;
-        Some(Name { height, hash, previous: height.below(), is_held: false })
+        Some(Name { height, hash, previous: height.below(), is_held: false, is_inherited: false })
     };
     let inherited = table.inherited.newest_first().map(|block| block.header.height());
     let heights = BTreeSet::from_iter(table.newest_first().map(Entry::height).chain(inherited));
@@ -92,7 +93,13 @@ pub fn names(
 fn names_at(height: Height, own: Option<Name>, limits: &Limits, table: &Table) -> Vec<Name> {
     let is_open = !limits.closed.contains(height) && !table.is_contested(height);
     let inherited = table.inherited.at(height).iter().filter(|block| table.offers(block));
-    let name = |hash| Name { height, hash, previous: height.below(), is_held: true };
+    let name = |hash| {
+        let is_delivered = table
+            .listed(height)
+            .is_some_and(|entry| entry.is_delivered && entry.header.hash() == hash);
+        let is_inherited = !is_delivered && !limits.closed.contains(height);
+        Name { height, hash, previous: height.below(), is_held: true, is_inherited }
+    };
     let mut names = Vec::from_iter(inherited.map(|block| name(block.header.hash())));
     if names.is_empty() || is_open && own.is_some_and(|own| own.is_held) {
         return Vec::from_iter(own);
@@ -116,6 +123,7 @@ pub fn held_at(height: Height, limits: &Limits, table: &Table) -> Option<BlockHa
         hash: entry.header.hash(),
         previous: height.below(),
         is_held: true,
+        is_inherited: false,
     });
     names_at(height, own, limits, table).first().map(|name| name.hash)
 }

@@ -256,7 +256,13 @@ mod tests {
 
     fn name(height: u64, previous: u64) -> Name {
         let (hash, is_held) = ([height as u8; 32].into(), height.is_multiple_of(2));
-        Name { height: Height(height), hash, previous: Height(previous), is_held }
+        Name {
+            height: Height(height),
+            hash,
+            previous: Height(previous),
+            is_held,
+            is_inherited: false,
+        }
     }
 
     fn dense(count: u64) -> Sheet {

@@ -265,6 +265,7 @@ fn epoch_vectors() -> Vec<(&'static str, Vec<u8>)> {
         hash: [4; 32].into(),
         previous: Height(previous),
         is_held,
+        is_inherited: false,
     };
     let (stamp, heights) = (9, Height(2)..=Height(8));
     let request = NamesRequest {

@@ -255,11 +255,32 @@ fn nor_does_that_one_cost_the_other_block_its_first_put() {
     assert!(restart_beside_a_stray(&[2, 1]) < ONE_PUT, "it is unconfirmed with all witnesses up");
 }
 
-/// Open: see `journal/bugs/kd6-second-heir-keeps-a-stray.md`.
 #[test]
-#[should_panic = "the other block is refused"]
 fn nor_does_it_after_the_first_heir_has_restarted_again() {
     restart_beside_a_stray(&[2, 1, 2]);
+}
+
+#[test]
+fn a_backup_does_not_refute_a_confirmed_block_by_a_denial_from_before_it() {
+    let mut all = members(4, 1);
+    all.iter_mut().zip([20, 20, 40, 20]).for_each(|(member, stake)| member.stake = stake);
+    let mut net = running(4, roster(all, Schedule::Any));
+    (1..4).for_each(|node| judge(&mut net, node, Admission::Later));
+    assert!(put(&mut net, 0, 1).is_err());
+    cut_off(&mut net, [3]);
+    net.start(2);
+    judge(&mut net, 2, Admission::Later);
+    net.run(10_000);
+    let (backup, name) = (net.nodes[2].disk.clone(), name(&net, 0, 1));
+    assert!(backup.inherited.contains_key(&name));
+    (1..3).for_each(|node| judge(&mut net, node, Admission::Relay));
+    assert!(net.confirm(0, 1).is_safe());
+    cut_off(&mut net, []);
+    net.nodes[2].disk = backup;
+    net.start(2);
+    judge(&mut net, 2, Admission::Later);
+    net.run(40_000);
+    assert!(net.mesh(2).has_stored(name), "it has forgotten a confirmed block");
 }
 
 /// Gives the time from the absent witness's return until the other block is confirmed.

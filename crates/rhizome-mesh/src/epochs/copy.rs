@@ -61,7 +61,7 @@ pub(super) struct Copy {
     possible_at: Option<Time>,
     /// [`Candidate::may_have_served`] as of the `estates`.
     may_have_served: bool,
-    denials: Denials,
+    pub denials: Denials,
     /// When a witness that had something left to learn first heard all the others.
     heard_all_at: Option<Time>,
     /// What is left to learn, once a returning witness is in office.

@@ -2,14 +2,24 @@
 //!
 //! A witness gives no receipt for a block that it has only inherited at an open height. So the block had its receipt
 //! before the start or never, and a denial counts although its witness has inherited the block since.
+//!
+//! A denial from before the start is no promise, since a disk that has [saved](Saved) it may be a backup from before
+//! the block was confirmed. So it counts only at a witness whose old disk is beyond the bound on faults anyway, and only
+//! while the denier says that it has merely inherited the block.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rhizome_overlay::PublicKey;
 use rhizome_wire::names::{BlockName, Height};
 
-use super::sources::Sources;
+use super::sources::{Candidate, Sources};
 use crate::table::Table;
+
+/// The most blocks whose deniers a record has.
+const MAX_SAVED: usize = 32;
+
+/// The deniers of inherited blocks, with a bit for each of the epoch's witnesses, in the order of their keys.
+pub(super) type Saved = BTreeMap<BlockName, u64>;
 
 #[derive(Default)]
 pub(super) struct Denials {
@@ -49,13 +59,41 @@ impl Denials {
                 }
             }
         }
-        let witnesses = &sources.candidate.epoch.witnesses;
+        let Candidate { epoch, denials: saved, .. } = sources.candidate;
+        let witnesses = &epoch.witnesses;
+        for (&name, seats) in saved.iter().filter(|(name, _)| inherited.contains(name)) {
+            let stands = |key: &PublicKey| {
+                let sheet = sources.sheets.get(key).filter(|sheet| epoch.is_served_by(&sheet.post));
+                let named = sheet.and_then(|sheet| sheet.names.get(&name.height));
+                named.is_some_and(|named| named.hash == name.hash && named.is_inherited)
+            };
+            let deniers = witnesses.keys().enumerate().filter(|(seat, _)| seats >> seat & 1 == 1);
+            self.deniers
+                .entry(name)
+                .or_default()
+                .extend(deniers.map(|(_, key)| key).filter(stands));
+        }
         let refuted = Vec::from_iter(inherited.into_iter().filter(|name| {
             let deniers = self.deniers.get(name);
             deniers.is_some_and(|deniers| witnesses.meets_every_quorum(|key| deniers.contains(key)))
         }));
         self.refuted.extend(&refuted);
         refuted
+    }
+
+    /// What the candidate's record should have, so that a restart does not forget who has denied its inherited blocks.
+    pub fn to_save(&self, candidate: &Candidate<'_>, table: &Table) -> Saved {
+        let mut saved = candidate.denials.clone();
+        saved.retain(|name, _| name.height > table.floor());
+        let inherited =
+            self.deniers.iter().filter(|(name, _)| table.inherited.get(**name).is_some());
+        for (&name, deniers) in inherited.filter(|_| candidate.is_heavy()) {
+            let seats = candidate.epoch.witnesses.keys().enumerate();
+            for (seat, _) in seats.filter(|(_, key)| deniers.contains(key)) {
+                *saved.entry(name).or_default() |= 1 << seat;
+            }
+        }
+        saved.into_iter().rev().take(MAX_SAVED).collect()
     }
 
     /// Whether an inherited block has turned out to be a stray.

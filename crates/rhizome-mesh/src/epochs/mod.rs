@@ -665,7 +665,9 @@ impl Epochs {
         if self.rest().is_some() {
             post.phase = Phase::Returning;
         }
-        let Some(record @ Record { epoch, phase, limits, .. }) = &self.record else { return };
+        let Some(record @ Record { epoch, phase, limits, denials, .. }) = &self.record else {
+            return;
+        };
         let posts = self.concerned().filter_map(|key| Some((key, self.roll.last(&key)?))).collect();
         let awaits_posts = self.concerned().any(|key| self.roll.last(&key).is_none());
         let may_have_served = self.may_be_restored && self.is_under_way(epoch);
@@ -675,6 +677,7 @@ impl Epochs {
             post,
             epoch,
             limits,
+            denials,
             cut_off,
             posts,
             may_begin,
@@ -700,6 +703,10 @@ impl Epochs {
                 return self.save(now, Record { phase: Phase::InOffice, limits, ..record.clone() });
             }
             None => {}
+        }
+        let to_save = copy.denials.to_save(&candidate, own.table);
+        if to_save != *denials {
+            return self.save(now, Record { denials: to_save, ..record.clone() });
         }
         let post_of = |key: &PublicKey| self.roll.fresh(now, key).copied();
         let has_moved = |key: &PublicKey| post_of(key).is_some_and(|post| epoch.is_named_by(&post));
@@ -789,7 +796,15 @@ impl Epochs {
         let (limits, unfetched) = (self.limits().clone(), self.unfetched().to_vec());
         self.save(
             now,
-            Record { epoch, phase, is_established: false, is_from_copies, limits, unfetched },
+            Record {
+                epoch,
+                phase,
+                is_established: false,
+                is_from_copies,
+                limits,
+                denials: Default::default(),
+                unfetched,
+            },
         );
     }
 

@@ -5,12 +5,13 @@ use rhizome_wire::names::{BlockName, Height};
 use rhizome_wire::spans::Span;
 use rhizome_wire::wire::{Phase, take};
 
+use super::denials;
 use super::epoch::Epoch;
 use crate::limits::Limits;
 
 /// The first byte of a record, which a later layout would raise. Layouts 1 and 2 have no bound heights, and 2 has
-/// [names](Record::unfetched) in their place.
-const LAYOUT: u8 = 3;
+/// [names](Record::unfetched) in their place. Layouts before 4 have no denials.
+const LAYOUT: u8 = 4;
 /// The phases that a record can have, by their bytes on disk.
 const PHASES: [Phase; 4] = [Phase::Empty, Phase::Migrated, Phase::Between, Phase::InOffice];
 
@@ -24,6 +25,7 @@ pub(super) struct Record {
     /// The disk's origin was [`Origin::Copies`](crate::Origin::Copies). The host forgets that once it has a record.
     pub is_from_copies: bool,
     pub limits: Limits,
+    pub denials: denials::Saved,
     /// The blocks that release 0.4.0 took office without. They are sought after the start, and never written back.
     pub unfetched: Vec<BlockName>,
 }
@@ -42,6 +44,12 @@ impl Record {
             u8::from(self.is_established) | u8::from(self.is_from_copies) << 1,
         ];
         out.extend(self.epoch.to_vec());
+        out.put_u8(self.denials.len() as u8);
+        for (name, &seats) in &self.denials {
+            out.put_u64(name.height.0);
+            out.put_slice(&name.hash.0);
+            out.put_u64(seats);
+        }
         let Limits { closed, bound } = &self.limits;
         out.put_u32(bound.highest_first().count() as u32);
         for span in bound.highest_first().chain(closed.highest_first()) {
@@ -57,20 +65,26 @@ impl Record {
         let phase = *PHASES.get(usize::from(rest.try_get_u8().ok()?))?;
         let (flags, epoch) = (rest.try_get_u8().ok()?, Epoch::parse(rest)?);
         let (is_established, is_from_copies) = (flags & 1 != 0, flags & 2 != 0);
+        let denied = if layout < 4 { 0 } else { rest.try_get_u8().ok()? };
+        let denial = |_| Some((take_name(rest)?, rest.try_get_u64().ok()?));
+        let denials = (0..denied).map(denial).collect::<Option<_>>()?;
         let count = if layout == 1 { 0 } else { rest.try_get_u32().ok()? };
         let (mut unfetched, mut limits) = (Vec::new(), Limits::NONE);
         for _ in 0..count {
             if layout == 2 {
-                let (height, hash) = (Height(rest.try_get_u64().ok()?), take(rest).ok()?.into());
+                unfetched.push(take_name(rest)?);
                 let _producer: [u8; 32] = take(rest).ok()?;
-                unfetched.push(BlockName { height, hash });
             } else {
                 limits.bound.insert(take_span(rest)?);
             }
         }
         limits.closed.extend(std::iter::from_fn(|| take_span(rest)));
-        Some(Record { epoch, phase, is_established, is_from_copies, limits, unfetched })
+        Some(Record { epoch, phase, is_established, is_from_copies, limits, denials, unfetched })
     }
+}
+
+fn take_name(rest: &mut &[u8]) -> Option<BlockName> {
+    Some(BlockName { height: Height(rest.try_get_u64().ok()?), hash: take(rest).ok()?.into() })
 }
 
 fn take_span(rest: &mut &[u8]) -> Option<Span> {
@@ -97,6 +111,21 @@ mod tests {
             assert!(record.limits.closed.highest_first().eq([Height(5)..=Height(7)]));
             assert!(record.unfetched.is_empty() && record.limits.bound.highest().is_none());
         }
+    }
+
+    #[test]
+    fn a_record_of_the_third_layout_opens_whole_and_can_take_denials() {
+        let set = WitnessSet::of_equals([identity(ME).key()]);
+        let epoch = Epoch::founding(Genesis::of(&set), set).to_vec();
+        let [five, seven] = [5u64, 7].map(u64::to_be_bytes);
+        let old = [&[3, 3, 1][..], &epoch, &[0, 0, 0, 1], &five, &five, &five, &seven];
+        let mut record = Record::decode(&old.concat()).unwrap();
+        assert!(record.denials.is_empty());
+        record.denials.insert(BlockName { height: Height(9), hash: [9; 32].into() }, 6);
+        let Record { denials, limits, .. } = Record::decode(&record.encode()).unwrap();
+        assert_eq!(denials, record.denials);
+        assert!(limits.closed.highest_first().eq([Height(5)..=Height(7)]));
+        assert!(limits.bound.highest_first().eq([Height(5)..=Height(5)]));
     }
 
     #[test]

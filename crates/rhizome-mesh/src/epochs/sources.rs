@@ -9,6 +9,7 @@ use rhizome_overlay::{PublicKey, Roster, Standing, Votes, WitnessSet};
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Phase, Post};
 
+use super::denials;
 use super::epoch::Epoch;
 use crate::limits::Limits;
 use crate::survey::Sheet;
@@ -63,6 +64,8 @@ pub(super) struct Candidate<'a> {
     pub epoch: &'a Epoch,
     /// The limits that it has from earlier epochs.
     pub limits: &'a Limits,
+    /// Who had denied its inherited blocks, as its record says.
+    pub denials: &'a denials::Saved,
     /// The members that this node has cut off.
     pub cut_off: &'a [PublicKey],
     /// What other members have last said of their epochs. A cut takes none of that back.

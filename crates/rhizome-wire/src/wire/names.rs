@@ -47,6 +47,8 @@ pub struct Name {
     pub previous: Height,
     /// The node lists the height as [held](super::PollAnswer::held) when it is polled.
     pub is_held: bool,
+    /// The node has only inherited the block, at an open height. So its disk has given no receipt for the block.
+    pub is_inherited: bool,
 }
 
 /// The blocks that the sender has delivered at some heights.
@@ -188,7 +190,7 @@ impl Name {
         let previous = height.checked_sub(1)?.checked_sub(take_varint(rest).ok()?)?;
         let (hash, flags) = (take(rest).ok()?.into(), rest.try_get_u8().ok()?);
         let (height, previous) = (Height(height), Height(previous));
-        Some(Name { height, hash, previous, is_held: flags & 1 != 0 })
+        Some(Name { height, hash, previous, is_held: flags & 1 != 0, is_inherited: flags & 2 != 0 })
     }
 }
 
@@ -223,7 +225,7 @@ impl Names {
                 put_varint(out, number);
             }
             out.put_slice(&name.hash.0);
-            out.put_u8(name.is_held.into());
+            out.put_u8(u8::from(name.is_held) | u8::from(name.is_inherited) << 1);
         }
     }
 }

@@ -84,8 +84,13 @@ impl Lies {
                             BlockName { height: newest.plus(2), hash: BlockHash([7; 32]) };
                         let real = self.newest.choose(dice).filter(|_| dice.random());
                         let BlockName { height, hash } = *real.unwrap_or(&made_up);
-                        let name =
-                            Name { height, hash, previous: Height::ZERO, is_held: dice.random() };
+                        let name = Name {
+                            height,
+                            hash,
+                            previous: Height::ZERO,
+                            is_held: dice.random(),
+                            is_inherited: true,
+                        };
                         names.names =
                             Vec::from_iter(names.heights.contains(&height).then_some(name));
                     }
