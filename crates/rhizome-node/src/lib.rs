@@ -79,11 +79,11 @@ pub use rhizome_mesh::{
 };
 use rhizome_store as store;
 pub use rhizome_trace::Trace;
+pub use rhizome_transport::{Asker, SignError, Signer};
 pub use rhizome_transport::{
     CutOffPeer, DEFAULT_PORT, FetchError, Missed, NotReady, Peers, PublishError, Published,
     Reloaded, SmallBuffers, Status, Stopped, Subscription, UnreachableMembers, WitnessAddress,
 };
-pub use rhizome_transport::{SignError, Signer};
 pub use roster_file::RosterSource;
 pub use signer::{KeySigner, RecordError, SignerRecord, SocketSigner};
 #[cfg(all(fuzzing, not(test)))]

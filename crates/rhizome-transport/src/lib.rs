@@ -53,7 +53,7 @@ pub use rhizome_net::SmallBuffers;
 pub use rhizome_trace::Trace;
 pub use runtime::{Bound, Closed, Driver, Queue, Remote, UnreachableMembers};
 pub use sans_io::{Publish, Published};
-pub use signer::{SignError, Signer};
+pub use signer::{Asker, SignError, Signer};
 pub use status::{CutOffPeer, Peers, Status, WitnessAddress};
 pub use transport::Transport;
 pub use votes::{Missed, Subscription};

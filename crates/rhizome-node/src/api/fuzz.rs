@@ -44,8 +44,9 @@ fn check_signer(input: &[u8]) {
     if let Ok(header) = Header::parse(input) {
         assert_eq!(header.body(), input);
     }
-    if let Ok(header) = protocol::read_request(input) {
-        assert_eq!(protocol::read_request(&protocol::write_request(&header)), Ok(header));
+    if let Ok((header, asker)) = protocol::read_request(input) {
+        let again = protocol::read_request(&protocol::write_request(&header, asker));
+        assert_eq!(again, Ok((header, asker)));
     }
     let answer = protocol::read_answer(input);
     assert_eq!(protocol::read_answer(&protocol::write_answer(answer.clone())), answer);

@@ -46,7 +46,7 @@ use self::wire::{CLOSED, DECLINED, Giver, History, KEPT, MAX_RUNS, Said};
 pub(crate) use self::witnesses::cannot_reach_its_witnesses;
 use self::witnesses::{Witnesses, office_of};
 use crate::store::{Ledger, Start};
-use crate::{NotReady, PublishError};
+use crate::{Asker, NotReady, PublishError};
 
 /// What a witness answers from. No method may wait for the disk.
 pub trait Records {
@@ -222,6 +222,13 @@ impl Chain {
             }
             Ok(())
         }
+    }
+
+    /// What a remote signer is to be told with the block of a height.
+    pub fn asker<B: Backend>(&self, mesh: &Mesh<B>, height: Height) -> Asker {
+        let signer = own_entry(mesh).and_then(|me| me.signer_at(height.0));
+        let (starts, signed) = (&self.recall.starts, self.recall.shown_under(signer).0);
+        Asker { start: starts.newest(), signed, is_outdated: starts.is_outdated() }
     }
 
     /// Whether another producer's block at a height may have lost to one that this node signed before its start. Only

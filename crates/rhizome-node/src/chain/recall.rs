@@ -195,6 +195,11 @@ impl Recall {
         self.shown.retain(|_, header| header.fields().producer_in(mesh.roster()).is_some());
     }
 
+    /// The highest height that a witness has shown under a signer's key.
+    pub fn shown_under(&self, signer: Option<PublicKey>) -> Height {
+        self.shown.get(&signer).map_or(Height::ZERO, SignedHeader::height)
+    }
+
     fn highest(&self) -> Height {
         self.shown.values().map(SignedHeader::height).max().unwrap_or(Height::ZERO)
     }

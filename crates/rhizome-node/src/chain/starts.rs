@@ -89,6 +89,11 @@ impl Starts {
         self.stage == Stage::Outdated
     }
 
+    /// The number of the key's newest start, or 0 while the rounds have yet to show it.
+    pub fn newest(&self) -> u64 {
+        if self.is_in_a_round() { 0 } else { self.seen.number }
+    }
+
     pub fn is_in_a_round(&self) -> bool {
         !matches!(self.stage, Stage::Won | Stage::Outdated)
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rhizome_mesh::{Block, BlockName, Event, Height, Time};
 use rhizome_transport::{Holdings, Host, Mesh, Publish};
 use tokio::sync::{oneshot, watch};
@@ -22,7 +23,7 @@ use super::{Driver, Shared};
 use crate::chain::{Chain, Confirmation};
 use crate::sans_io::{Note, Part, Priority, Request, Requests, StreamCall, Streams, Write};
 use crate::store::{ReadError, Store};
-use crate::{BlockError, NotReady, PublishError};
+use crate::{Asker, BlockError, NotReady, PublishError};
 
 /// Becomes `Some` when the wait for copies is over. All who wait for one block share it.
 pub type Verdict = watch::Receiver<Option<Confirmation>>;
@@ -41,6 +42,8 @@ pub struct NodeHost {
     requests: Requests,
     streams: Streams,
     pub chain: Chain,
+    /// What goes to a remote signer with the next block.
+    asker: Arc<Mutex<Asker>>,
     objection: Objection,
     stall: Stall,
     /// What the mesh's settings gave in the last turn.
@@ -52,7 +55,12 @@ pub struct NodeHost {
 }
 
 impl NodeHost {
-    pub fn new(shared: Arc<Shared>, chain: Chain, objection: Objection) -> Self {
+    pub fn new(
+        shared: Arc<Shared>,
+        chain: Chain,
+        asker: Arc<Mutex<Asker>>,
+        objection: Objection,
+    ) -> Self {
         let (own_copies, lookups, alarms, checks, denials, requests, stall, confirming) =
             Default::default();
         Self {
@@ -67,6 +75,7 @@ impl NodeHost {
             requests,
             streams: Streams::default(),
             chain,
+            asker,
             objection,
             stall,
             room_to_abandon: usize::MAX,
@@ -291,6 +300,7 @@ impl Host for NodeHost {
     ) -> Result<(), PublishError> {
         self.objection.readiness().map_err(PublishError::NotReady)?;
         self.chain.check_signing(now, mesh, call.height, call.may_leap)?;
+        *self.asker.lock() = self.chain.asker(mesh, call.height);
         self.check_room().map_err(|why| PublishError::NotReady(NotReady::Disk(why)))
     }
 

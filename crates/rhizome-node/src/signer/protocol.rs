@@ -3,15 +3,17 @@
 use rhizome_mesh::{BlockHash, Header};
 use serde::{Deserialize, Serialize};
 
-use crate::SignError;
+use crate::{Asker, SignError};
 
 /// The longest line, which is three times what any header needs.
 pub const MAX_LINE: usize = 2048;
 
 #[derive(Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Request {
-    Sign(#[serde(with = "hex")] Vec<u8>),
+struct Request {
+    #[serde(with = "hex")]
+    sign: Vec<u8>,
+    #[serde(default)]
+    asker: Asker,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -20,17 +22,18 @@ enum Answer {
     Signature(#[serde(with = "hex")] [u8; 64]),
     Conflict(BlockHash),
     TooOld {},
+    Outdated {},
     Error(String),
 }
 
-pub fn write_request(header: &Header) -> Vec<u8> {
-    line(&Request::Sign(header.body()))
+pub fn write_request(header: &Header, asker: Asker) -> Vec<u8> {
+    line(&Request { sign: header.body(), asker })
 }
 
-pub fn read_request(line: &[u8]) -> Result<Header, SignError> {
+pub fn read_request(line: &[u8]) -> Result<(Header, Asker), SignError> {
     let request = serde_json::from_slice(line).ok();
-    let header = request.and_then(|Request::Sign(body)| Header::parse(&body).ok());
-    header.ok_or_else(|| {
+    let parse = |Request { sign, asker }| Some((Header::parse(&sign).ok()?, asker));
+    request.and_then(parse).ok_or_else(|| {
         unavailable(r#"a request is {"sign": HEX}, with a header up to its signature"#)
     })
 }
@@ -40,6 +43,7 @@ pub fn write_answer(outcome: Result<[u8; 64], SignError>) -> Vec<u8> {
         Ok(signature) => Answer::Signature(signature),
         Err(SignError::Conflict(hash)) => Answer::Conflict(hash),
         Err(SignError::TooOld) => Answer::TooOld {},
+        Err(SignError::Outdated) => Answer::Outdated {},
         Err(SignError::Unavailable(why)) => Answer::Error(why),
     })
 }
@@ -49,6 +53,7 @@ pub fn read_answer(line: &[u8]) -> Result<[u8; 64], SignError> {
         Ok(Answer::Signature(signature)) => Ok(signature),
         Ok(Answer::Conflict(hash)) => Err(SignError::Conflict(hash)),
         Ok(Answer::TooOld {}) => Err(SignError::TooOld),
+        Ok(Answer::Outdated {}) => Err(SignError::Outdated),
         Ok(Answer::Error(why)) => Err(unavailable(&why)),
         Err(error) => Err(unavailable(&format!("its answer is not a signer's: {error}"))),
     }

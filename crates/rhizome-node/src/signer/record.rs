@@ -1,7 +1,8 @@
-//! What a signer has signed: the 64 highest heights, each with its block's hash.
+//! What a signer has signed: the 64 highest heights, each with its block's hash, and the newest start of its node.
 //!
 //! ```text
 //! twice, 64 slots of: height 8, big-endian | hash 32 | checksum 24
+//! twice, a page with: start 8, big-endian | checksum 32
 //! ```
 //!
 //! Invariants:
@@ -9,6 +10,7 @@
 //! - A block is synced here before it is signed.
 //! - The two copies lie in different pages and are synced in turn, so a loss of power tears at most one.
 //! - One bad slot fails its whole copy, since it may have held any height. Earlier releases wrote only the first copy.
+//! - A start is synced before its first block. A record without a sound copy of one is new, or from an earlier release.
 
 use std::fs::{File, Metadata, OpenOptions, TryLockError};
 use std::io;
@@ -17,13 +19,15 @@ use std::path::{self, Path, PathBuf};
 
 use rhizome_mesh::BlockHash;
 
-use crate::SignError;
+use crate::{Asker, SignError};
 
 /// Four times the blocks that a node may have in hand, and so may ask for again after a crash.
 const SLOTS: usize = 64;
 const SLOT_BYTES: usize = 64;
 const COPY_BYTES: usize = SLOTS * SLOT_BYTES;
 const COPIES: [u64; 2] = [0, COPY_BYTES as u64];
+const STARTS: [u64; 2] = [2 * COPY_BYTES as u64, 3 * COPY_BYTES as u64];
+const START_BYTES: usize = 8 + 32;
 /// Stands for the unknown block at the height that the operator gave.
 const NO_BLOCK: BlockHash = BlockHash([0; 32]);
 
@@ -37,6 +41,8 @@ pub struct SignerRecord {
     path: PathBuf,
     network: [u8; 32],
     slots: Slots,
+    /// The newest start for which the signer has been asked, or 0.
+    start: u64,
     /// The last write failed, so the disk may lack one of the slots.
     is_unsynced: bool,
 }
@@ -93,7 +99,10 @@ impl SignerRecord {
             }
         };
         match COPIES.map(read) {
-            [Ok(slots), _] | [_, Ok(slots)] => Self::synced((file, path), network, slots),
+            [Ok(slots), _] | [_, Ok(slots)] => {
+                let start = read_start(&file, &network)?;
+                Ok(Self { start, ..Self::synced((file, path), network, slots)? })
+            }
             [Err(RecordError::Lost), Err(error)] | [Err(error), _] => Err(error),
         }
     }
@@ -104,8 +113,8 @@ impl SignerRecord {
         network: [u8; 32],
         slots: Slots,
     ) -> Result<Self, RecordError> {
-        let mut record =
-            Self { file, path: path::absolute(path)?, network, slots, is_unsynced: true };
+        let path = path::absolute(path)?;
+        let mut record = Self { file, path, network, slots, start: 0, is_unsynced: true };
         record.sync()?;
         Ok(record)
     }
@@ -114,10 +123,26 @@ impl SignerRecord {
         self.network
     }
 
+    /// Succeeds unless a node that has lost its disk knows of a start or a block that this record lacks.
+    pub(super) fn note_asker(&mut self, asker: Asker) -> Result<(), SignError> {
+        if asker.is_outdated {
+            let is_behind = (1..asker.start).contains(&self.start)
+                || self.slots.iter().all(|&(height, _)| height < asker.signed);
+            return if is_behind { Err(SignError::Outdated) } else { Ok(()) };
+        }
+        if asker.start > self.start {
+            for at in STARTS {
+                let written = self.file.write_all_at(&encode_start(asker.start, &self.network), at);
+                written.and_then(|()| self.file.sync_data()).map_err(unwritable)?;
+            }
+            self.start = asker.start;
+        }
+        Ok(())
+    }
+
     /// Succeeds if this block may be signed, and then no other ever may at its height.
     pub(super) fn note(&mut self, height: u64, hash: BlockHash) -> Result<(), SignError> {
-        let failed = |error| SignError::Unavailable(format!("it cannot write its record: {error}"));
-        self.sync().map_err(failed)?;
+        self.sync().map_err(unwritable)?;
         match self.slots.iter().find(|&&(signed, _)| signed == height) {
             Some(&(_, NO_BLOCK)) => return Err(SignError::TooOld),
             Some(&(_, signed)) if signed == hash => return Ok(()),
@@ -127,7 +152,7 @@ impl SignerRecord {
         let lowest = self.slots.iter_mut().min().filter(|lowest| lowest.0 < height);
         *lowest.ok_or(SignError::TooOld)? = (height, hash);
         self.is_unsynced = true;
-        self.sync().map_err(failed)
+        self.sync().map_err(unwritable)
     }
 
     fn sync(&mut self) -> io::Result<()> {
@@ -151,6 +176,32 @@ impl SignerRecord {
         let identity = |metadata: Metadata| (metadata.dev(), metadata.ino());
         Ok(self.path.try_exists()?
             && identity(self.path.metadata()?) == identity(self.file.metadata()?))
+    }
+}
+
+fn unwritable(error: io::Error) -> SignError {
+    SignError::Unavailable(format!("it cannot write its record: {error}"))
+}
+
+fn encode_start(start: u64, network: &[u8; 32]) -> Vec<u8> {
+    let start = start.to_be_bytes();
+    [&start[..], blake3::keyed_hash(network, &start).as_bytes()].concat()
+}
+
+fn read_start(file: &File, network: &[u8; 32]) -> io::Result<u64> {
+    let read = |at| {
+        let mut bytes = [0; START_BYTES];
+        match file.read_exact_at(&mut bytes, at) {
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
+            _ => {}
+        }
+        let start = u64::from_be_bytes(*bytes.first_chunk().expect("a start is longer"));
+        Ok(Some(start).filter(|&start| encode_start(start, network) == bytes))
+    };
+    match STARTS.map(read) {
+        [Ok(Some(start)), _] | [_, Ok(Some(start))] => Ok(start),
+        [Err(error), _] | [_, Err(error)] => Err(error),
+        _ => Ok(0),
     }
 }
 
@@ -232,6 +283,25 @@ mod tests {
         }
         [0, 8].into_iter().for_each(tear);
         assert!(matches!(SignerRecord::open(&path, [1; 32]), Err(RecordError::Lost)));
+    }
+
+    #[test]
+    fn an_outdated_node_gets_no_signature_from_a_record_that_lacks_a_start_or_a_block() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("record");
+        let mut record = SignerRecord::create(&path, [1; 32], 7).unwrap();
+        let outdated = |start, signed| Asker { start, signed, is_outdated: true };
+        // So far it has the very bytes that 0.5.0 wrote.
+        assert_eq!(std::fs::read(&path).unwrap().len(), 2 * COPY_BYTES);
+        assert_eq!(record.note_asker(outdated(4, 7)), Ok(()));
+        record.note_asker(Asker { start: 4, ..Asker::default() }).unwrap();
+        drop(record);
+        let file = OpenOptions::new().write(true).open(&path).unwrap();
+        file.write_all_at(&[7; 20], STARTS[0]).unwrap();
+        let mut record = SignerRecord::open(&path, [1; 32]).unwrap();
+        assert_eq!(record.note_asker(outdated(6, 7)), Err(SignError::Outdated));
+        assert_eq!(record.note_asker(outdated(4, 8)), Err(SignError::Outdated));
+        assert_eq!(record.note_asker(outdated(4, 7)), Ok(()));
     }
 
     #[test]

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::protocol::{self, MAX_LINE};
-use crate::{SignError, Signer};
+use crate::{Asker, SignError, Signer};
 
 /// How long either end waits for the other. It allows for an HSM across a network.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -76,8 +76,12 @@ impl SocketSigner {
 
 impl Signer for SocketSigner {
     fn sign(&self, header: &Header) -> Result<[u8; 64], SignError> {
+        self.sign_for(header, Asker::default())
+    }
+
+    fn sign_for(&self, header: &Header, asker: Asker) -> Result<[u8; 64], SignError> {
         let answer =
-            self.ask(&protocol::write_request(header)).map_err(|error| match error.kind() {
+            self.ask(&protocol::write_request(header, asker)).map_err(|error| match error.kind() {
                 ErrorKind::WouldBlock | ErrorKind::TimedOut => {
                     format!("{self} did not answer within {} s", PATIENCE.as_secs())
                 }
@@ -89,7 +93,9 @@ impl Signer for SocketSigner {
 
 fn answer(mut stream: UnixStream, signer: &dyn Signer) -> io::Result<()> {
     let request = protocol::read_request(&read_line(&stream, Instant::now() + PATIENCE)?);
-    stream.write_all(&protocol::write_answer(request.and_then(|header| signer.sign(&header))))
+    stream.write_all(&protocol::write_answer(
+        request.and_then(|(header, asker)| signer.sign_for(&header, asker)),
+    ))
 }
 
 /// A line that is too long is cut short, so that its parser refuses it.

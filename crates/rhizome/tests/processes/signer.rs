@@ -255,6 +255,50 @@ fn an_absent_or_frozen_signer_gives_503_and_holds_up_nothing_else() {
     });
 }
 
+/// Block 2 is signed and reaches nobody. The producer then loses its disk, and its signer gets back a copy of its record.
+fn sign_again_after_a_lost_disk(copy_record: impl Fn(&mut Network, &dyn Fn())) {
+    let (mut network, _, home) = started(4, 1);
+    let (signer, [record, copy]) =
+        (home.start("signer", &["1"]), ["record", "copy"].map(|name| home.0.join(name)));
+    copy_record(&mut network, &|| _ = fs::copy(&record, &copy).unwrap());
+    network.nodes[1..].iter_mut().for_each(Node::kill);
+    let put = || network.nodes[0].request("PUT", "/v1/blocks/2?confirm=false", &[], &block(2));
+    assert_eq!(put().status, 202);
+    drop(signer);
+    network.nodes[0].kill();
+    fs::remove_dir_all(&network.nodes[0].files.data_dir).unwrap();
+    fs::rename(&copy, &record).unwrap();
+    let _signer = home.start("signer", &["1"]);
+    network.nodes.iter_mut().for_each(Node::start);
+    let answer = eventually("the producer has heard its witnesses", || {
+        let answer = network.nodes[0].put(2, b"other bytes");
+        (!["not_ready", "busy"].map(Some).contains(&answer.json()["error"].as_str()))
+            .then_some(answer)
+    });
+    answer.assert_error(503, "outdated");
+    network.nodes[0].set_highest_signed(2);
+    network.spread([3]);
+}
+
+#[test]
+fn a_record_from_before_the_last_start_signs_nothing_for_a_node_that_has_lost_its_disk() {
+    sign_again_after_a_lost_disk(|network, copy| {
+        network.spread([1]);
+        copy();
+        network.nodes[0].kill();
+        network.nodes[0].start();
+        network.nodes[0].await_ready();
+    });
+}
+
+#[test]
+fn nor_does_one_from_before_a_block_that_the_witnesses_show() {
+    sign_again_after_a_lost_disk(|network, copy| {
+        copy();
+        network.spread([1]);
+    });
+}
+
 #[test]
 fn the_signer_refuses_bad_requests_and_does_not_start_without_its_record() {
     let (mut network, _, home) = started(1, 1);
