@@ -301,7 +301,7 @@ class Migration(Operated):
         self.start(self.honest)
         time.sleep(6)
         self.expect("cut-offs are kept", cut_offs, self.cut_offs())
-        self.expect("an old height is not signed again", 409, self.put_until_answered(PRODUCER, last, b"a rival", why="rival"))
+        self.expect("an old height is not signed again", 410 if is_retired else 409, self.put_until_answered(PRODUCER, last, b"a rival", why="rival"))
         for node in self.honest:
             statuses = {self.clients[node].get(height, why="migrated") for height in held[node]}
             self.expect(f"the old blocks at {node}", [200] * bool(held[node]), sorted(statuses))

@@ -117,7 +117,7 @@ class Faults(Programme):
             ("new block", 201, (self.confirm(last, block), b"")),
             ("same bytes", 200, put(producer, last, block)),
             ("other bytes", 409, put(producer, last, b"other")),
-            ("below the window", 409, put(producer, 1, b"other")),
+            ("below the window", 410, put(producer, 1, b"other")),
             ("not a producer", 403, put(relay, 999, block)),
             ("empty", 400, put(producer, 999, b"")),
             ("height 0", 400, put(producer, 0, block)),

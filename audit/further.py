@@ -75,7 +75,7 @@ def horizon(h):
     for lead, event in ahead:
         if lead > reach:
             yield f"{h.when(event)} delivered {event['height']}, which was {lead} beyond its position"
-    early = sum(put["why"] == "hostile" and put["status"] == 201 for put in h.of["put"])
+    early = sum(put["why"] == "hostile" and put["status"] in (201, 202) for put in h.of["put"])
     if not early:
         yield "no block was signed early"
     return f"{early} blocks were signed early; deliveries were at most {max(lead for lead, _ in ahead)} ahead, of {reach}"

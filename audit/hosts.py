@@ -314,7 +314,7 @@ def epoch_leap():
     net.form(range(8)), net.tell(range(8), 0), net.chain(range(1, 21), range(8))
     net.tell(range(8), 1 << 40)
     for height in range(1000, 1000 + 4 * 135, 4):
-        assert net.put(3, height) == 201
+        assert net.put(3, height) == 202
     return erased(net, [0, 1, 2, 4, 5, 6, 7], range(1, 21))
 
 
@@ -326,7 +326,7 @@ def plain_relays():
     net.form(range(12)), net.tell(range(4), 0), net.chain(range(1, 21), range(4)), time.sleep(21)
     net.tell([3], 1 << 41)
     for turn in range(135):
-        assert net.put(3, (1 << 40) + 4 * turn, query="?leap=true") == 201
+        assert net.put(3, (1 << 40) + 4 * turn, query="?leap=true") == 202
     was_erased = erased(net, range(4, 12), range(1, 21))
     print(f"the next honest PUT, of 21, gives {net.put(0, 21)}; GET 21 at node 11: {net.get(11, 21)}")
     return was_erased
@@ -339,7 +339,7 @@ def retired():
     net.set(3, "publish_copies = 0")
     net.form(range(8)), net.tell(range(8), 0)
     for height in range(44, 101, 4):
-        assert net.put(3, height, "hostile") == 201
+        assert net.put(3, height, "hostile") == 202
     net.members[3] = net.members[3].replace("producer = true", "producer = true\nlast_height = 3")
     net.roster(net.members, disown=True)
     honest, refused = [0, 1, 2, 4, 5, 6, 7], []

@@ -137,7 +137,7 @@ class Exile(Operated):
         self.cut()
         time.sleep(15)
         for height, block in list(self.bodies.items())[:-1]:
-            self.expect("the same bytes after the heal", 200, self.confirm(height, block, why="again"))
+            self.expect("the same bytes after the heal", self.TAKEN[0], self.confirm(height, block, why="again"))
         self.flow(2000, 1.4, timed=True)
         time.sleep(48)
         self.stop_flow()
@@ -145,7 +145,9 @@ class Exile(Operated):
 
 
 class Schism(Exile):
-    """The same, but the producers have `publish_copies = 0`, and so no witnesses. So both halves confirm blocks all the while."""
+    """The same, but the producers have `publish_copies = 0`, and so no witnesses. So both halves take blocks all the while."""
+
+    TAKEN = (202,)
 
     def __init__(self, bed, journal):
         super().__init__(bed, journal)
@@ -155,3 +157,6 @@ class Schism(Exile):
     def part(self):
         self.phase("apart", quorum=True)
         return self.confirm
+
+    def confirm(self, height, block, **labels):
+        return super().confirm(height, block, has_no_witnesses=True, **labels)

@@ -291,7 +291,7 @@ def split(net, can_confirm):
     time.sleep(15)
     height, pool = 0, ThreadPoolExecutor(16)
 
-    def run(seconds, when, reach=26, answer="201"):
+    def run(seconds, when, reach=26, answer="202" if can_confirm else "201"):
         """Publishes a block a second. Returns whether one of the last has another reach, or a put another answer."""
         nonlocal height
         puts = []
@@ -314,7 +314,7 @@ def split(net, can_confirm):
     before = run(10, "before")
     sh("nft 'add table ip cut; add chain ip cut in { type filter hook input priority 0; }; "
        "add rule ip cut in ip saddr 127.0.1.0/24 ip daddr 127.0.2.0/24 drop; add rule ip cut in ip saddr 127.0.2.0/24 ip daddr 127.0.1.0/24 drop'")
-    apart = run(30 if net.is_control else 660, "while split", 13, "201" if can_confirm else "unconfirmed")
+    apart = run(30 if net.is_control else 660, "while split", 13, "202" if can_confirm else "unconfirmed")
     sh("nft delete table ip cut")
     return any([before, apart, run(60, "60 s after the heal", answer=None), run(60, "120 s after the heal")])
 
@@ -327,7 +327,7 @@ def partition(net):
 
 @case
 def schism(net):
-    """The producers have `publish_copies = 0`, and so no witnesses. So both halves confirm blocks."""
+    """The producers have `publish_copies = 0`, and so no witnesses. So both halves take blocks."""
     return split(net, can_confirm=True)
 
 

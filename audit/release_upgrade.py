@@ -145,7 +145,7 @@ class Network:
     def signs_no_height_again(self) -> None:
         for height in self.blocks:
             answers = {self.final(node, f"/v1/blocks/{height}", b"another block")[0] for node in self.in_turn(height)}
-            assert answers - {403} == {409}, f"height {height} is signed again: {answers}"
+            assert answers - {403} in ({409}, {410}, {409, 410}), f"height {height} is signed again: {answers}"
 
     def next_block(self) -> tuple[int, bytes]:
         height = len(self.blocks) + 1

@@ -118,7 +118,7 @@ def upgrade_beside_a_lost_block() -> bool:
     has_resumed = until(60, lambda: net.put(0, 4) in (200, 201) and all(net.get(node, 3) == 200 for node in range(9)))
     late = net.put(0, 3, "other")
     print(f"other bytes for the last height got {early} and then {late}; 201s resumed: {has_resumed}")
-    return was_wrong or (early, late, has_resumed) != (503, 409, True)
+    return was_wrong or (early, has_resumed) != (503, True) or late not in (409, 410)
 
 
 @case

@@ -77,7 +77,7 @@ def answers(h: History) -> Verdict:
         height, answer = put["height"], put["answer"]
         if put["status"] in (200, 201) and not put["hash"] == answer["hash"] == winner.get(height):
             yield f"{h.when(put)} confirmed bytes for {height} that are not its block"
-        elif put["status"] == 409 and (answer["error"] != "conflict" or put["hash"] == winner.get(height)):
+        elif put["status"] == 410 or put["status"] == 409 and put["hash"] == winner.get(height):
             yield f"{h.when(put)} wrongly refused a block at {height}: {answer}"
         elif put["status"] in (408, 409, 413) and not answer.get("begun") and put["t"] < times.get((height, winner.get(height, "")), math.inf):
             if put["status"] == 409 or any(row["height"] == height and row["size"] for row in h.of["early"]):

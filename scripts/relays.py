@@ -207,7 +207,7 @@ class Publisher:
                     connection.request("PUT", f"/v1/blocks/{height}", block)
                 response = connection.getresponse()
                 answer = response.read()
-                if response.status == 201:
+                if response.status in (201, 202):
                     return height, block, str(json.loads(answer)["hash"]), began
             print(f"height {height} was not taken: {answer!r}", file=sys.stderr)
             time.sleep(0.05)

@@ -45,6 +45,10 @@ pub enum BlockError {
         /// The oldest height above the requested one that the node holds, if it holds any.
         oldest: Option<u64>,
     },
+    /// The node has no block at this height, and too many witnesses have pruned it, or are gone, to say whether there
+    /// was one. Asking again does not help. An archive may have the block.
+    #[error("the witnesses no longer know whether this height had a block; ask for it by its hash")]
+    Forgotten,
     /// The node stopped.
     #[error(transparent)]
     Stopped(#[from] Stopped),

@@ -107,7 +107,8 @@ pub enum PublishError {
         hash: BlockHash,
     },
     /// The height lies behind the newest, so the node cannot rule out that it was signed before. Or the
-    /// [`Signer`](crate::Signer) cannot, as after its record was made anew.
+    /// [`Signer`](crate::Signer) cannot, as after its record was made anew. This is final, and does not say that the
+    /// bytes were never confirmed.
     #[error("the network has moved past this height, or the producer's signer has")]
     TooOld,
     /// The height is so far above the last known one that it looks like a mistake.

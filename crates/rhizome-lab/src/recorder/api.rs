@@ -109,6 +109,8 @@ impl Api {
         match response {
             Ok(mut response) => match response.status().as_u16() {
                 200 | 201 => (Outcome::Accepted, None),
+                // The block may be signed, and no further try could have it confirmed.
+                202 | 410 => (Outcome::Unknown, None),
                 // After any other 503 the block may have been signed, and may be delivered.
                 429 | 503 => match response.body_mut().read_to_string() {
                     Ok(body) if body.contains("\"busy\"") => {

@@ -303,7 +303,7 @@ fn a_node_that_goes_by_its_lot_soon_gets_a_block_that_all_holders_have_cancelled
 }
 
 #[test]
-fn a_hidden_producer_goes_on_while_one_of_its_two_sentries_is_down() {
+fn a_hidden_producers_blocks_flow_while_one_of_its_two_witnesses_is_down_and_are_confirmed_after() {
     let mut all = members(3, 1);
     all[0].address = MemberAddress::default();
     let mut net = Net::new(3, roster(all, Schedule::Any));
@@ -313,7 +313,10 @@ fn a_hidden_producer_goes_on_while_one_of_its_two_sentries_is_down() {
     assert_eq!(put(&mut net, 0, 1), Ok(()));
     net.stop(2);
     net.run(15_000);
-    assert_eq!(put(&mut net, 0, 2), Ok(()));
+    assert!(put(&mut net, 0, 2).is_err());
+    assert_eq!(net.get(1, 2), "200");
+    net.start(2);
+    assert!(net.confirm(0, 2).is_safe());
 }
 
 #[test]

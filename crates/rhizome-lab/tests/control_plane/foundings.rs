@@ -139,7 +139,7 @@ fn a_sole_founder_with_an_early_backup_confirms_nothing_beside_a_few_later_witne
 #[test]
 fn a_sole_survivor_signs_and_denies_no_height_from_before_its_refounding() {
     let mut net = running(1, refounded(roster(members(1, 1), Schedule::Any), 10));
-    assert_eq!((put(&mut net, 0, 7), net.request(0, 8)), (Err("TooOld".into()), "not_ready"));
+    assert_eq!((put(&mut net, 0, 7), net.request(0, 8)), (Err("TooOld".into()), "forgotten"));
     assert_eq!(put(&mut net, 0, 11), Ok(()));
 }
 

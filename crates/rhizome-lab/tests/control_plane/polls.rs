@@ -263,13 +263,11 @@ fn a_wiped_node_with_a_long_window_does_not_deny_what_the_others_have_pruned() {
         assert!(net.run_until(20_000, |net| net.is_ready(wiped)));
         net.run(10_000);
         let answers = [3, 30, 31].map(|height| net.request(wiped, height));
-        assert_eq!(answers, ["not_ready", "200", "404"], "node {wiped}");
+        assert_eq!(answers, ["forgotten", "200", "404"], "node {wiped}");
     }
 }
 
-/// Open: see `journal/bugs/b59-ask-again-for-ever.md`.
 #[test]
-#[should_panic(expected = "it says to ask again")]
 fn nor_does_it_put_its_client_off_for_ever() {
     let mut net = Net::new(5, roster(members(5, 1), TURNS));
     net.nodes[..4].iter_mut().for_each(|node| node.config.retain_blocks = 8);
@@ -281,7 +279,7 @@ fn nor_does_it_put_its_client_off_for_ever() {
     net.start(4);
     net.run(120_000);
     assert!(net.is_ready(4) && net.nodes.iter().all(|node| !node.disk.blocks.contains_key(&3)));
-    assert_ne!(net.request(4, 3), "not_ready", "it says to ask again");
+    assert_eq!(net.request(4, 3), "forgotten", "it says to ask again");
 }
 
 #[test]

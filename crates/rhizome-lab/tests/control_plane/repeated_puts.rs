@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use rhizome_mesh::Schedule;
+use rhizome_mesh::wire::Frame;
+use rhizome_node::sans_io::Chain;
 
 use crate::custody::{confirm_all, name};
 use crate::epochs::{cut_off, put, refounded, running, staked};
 use crate::net::{Net, Put, bytes, members, roster};
 
-/// Open: see `journal/bugs/wiped-producer-refuses-confirmed-bytes.md`.
 #[test]
-#[should_panic = "a 409 for confirmed bytes"]
 fn they_get_no_409_after_a_lost_disk_and_a_refounding() {
     let mut net = running(6, staked(6, 2..6));
     confirm_all(&mut net, [1]);
@@ -18,8 +18,23 @@ fn they_get_no_409_after_a_lost_disk_and_a_refounding() {
     net.reload(&refounded(staked(6, 2..4), 1));
     net.start(0);
     assert!(net.run_until(30_000, |net| net.is_ready(0) && net.get(0, 1) == "200"));
-    let ended = net.confirm(0, 1);
-    assert!(ended.result().is_ok() || !ended.is_ruled_out, "a 409 for confirmed bytes");
+    assert_eq!(format!("{:?}", net.confirm(0, 1).result()), "Err(TooOld)", "that is a 410");
+}
+
+#[test]
+fn nor_if_a_liar_names_a_rival_beside_witnesses_that_have_closed_the_height() {
+    let mut net = running(8, staked(8, 2..8));
+    confirm_all(&mut net, [1]);
+    net.wipe(0);
+    net.reload(&refounded(staked(8, 2..6), 1));
+    net.start(0);
+    assert!(net.run_until(30_000, |net| net.is_ready(0) && net.get(0, 1) == "200"));
+    let lie = Chain::receipt(net.mesh(2).post().epoch, name(&net, 1, 1));
+    net.nodes[0].confirmations.clear();
+    net.begin_confirming(0, 1);
+    net.inject(2, 0, &Frame::Message(&lie));
+    assert!(net.run_until(11_000, |net| !net.nodes[0].confirmations.is_empty()));
+    assert_eq!(format!("{:?}", net.nodes[0].confirmations[0].result()), "Err(TooOld)");
 }
 
 #[test]

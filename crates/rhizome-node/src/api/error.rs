@@ -86,7 +86,7 @@ impl From<PublishError> for Refusal {
             PublishError::Conflict { hash } => {
                 refusal(StatusCode::CONFLICT, "conflict").with("hash", hex::encode(hash))
             }
-            PublishError::TooOld => refusal(StatusCode::CONFLICT, "too_old"),
+            PublishError::TooOld => refusal(StatusCode::GONE, "too_old"),
             PublishError::Leap { previous } => {
                 refusal(StatusCode::UNPROCESSABLE_ENTITY, "leap").with("previous", previous.0)
             }
@@ -117,6 +117,8 @@ impl From<BlockError> for Refusal {
             BlockError::TooOld { oldest } => {
                 refusal(StatusCode::GONE, "too_old").with("oldest", *oldest)
             }
+            // A 410 would promise that this node never has the block, and a holder may yet return.
+            BlockError::Forgotten => refusal(StatusCode::FAILED_DEPENDENCY, "forgotten"),
             BlockError::Fetching => refusal(StatusCode::SERVICE_UNAVAILABLE, "fetching"),
             BlockError::NotReady(_) => refusal(StatusCode::SERVICE_UNAVAILABLE, "not_ready"),
             BlockError::Disk(_) => refusal(StatusCode::SERVICE_UNAVAILABLE, "disk"),

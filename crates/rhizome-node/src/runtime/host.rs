@@ -206,6 +206,7 @@ impl NodeHost {
             {
                 BlockError::Fetching
             }
+            Err(NotReady::Mesh(rhizome_mesh::NotReady::Pruned)) => BlockError::Forgotten,
             Err(reason) => BlockError::NotReady(reason),
             Ok(()) => BlockError::Unknown,
         })

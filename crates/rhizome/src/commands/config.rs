@@ -152,7 +152,7 @@ fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Res
         );
     }
     if is_producer && config.publish_copies == 0 && config.roster.len() > 1 {
-        warnings.push("with `publish_copies = 0`, a lost disk could lose a confirmed block, and confirm its height again".into());
+        warnings.push("with `publish_copies = 0`, no block is confirmed: a lost disk could lose one that has had its 202, and sign its height again".into());
     }
     warnings.extend(config.witness_warnings());
     Ok(warnings)

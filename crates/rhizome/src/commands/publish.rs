@@ -122,6 +122,10 @@ pub fn run(Args { file, height, leap, mut stream, client }: Args) -> anyhow::Res
         Some(refusal) if is_guessed && refusal.error == "too_old" => error.context(format!(
             "height {height} is closed; give a higher `--height`, which must be above a signer's `--init`"
         )),
+        Some(refusal) if refusal.error == "too_old" => error.context(format!(
+            "these bytes may have been confirmed before; `rhizome get {height} --hash {}` seeks them",
+            source.get_ref().1.finalize()
+        )),
         Some(_) => error,
         None => error.context(format!(
             "no answer came for block {height}; to try again, give `--height {height}`"

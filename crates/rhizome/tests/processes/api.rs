@@ -119,7 +119,7 @@ fn a_block_is_unknown_then_held_then_too_old() {
     relay.block(7).assert_error(404, "not_found");
     relay.get("/v1/blocks/-1").assert_error(400, "bad_height");
     assert_eq!(relay.get("/v1/status").json()["heights"], json!([[3, 6]]));
-    network.nodes[0].put(1, &block(9)).assert_error(409, "too_old");
+    network.nodes[0].put(1, &block(9)).assert_error(410, "too_old");
 }
 
 #[test]
@@ -322,7 +322,7 @@ fn held_connections_shut_out_neither_the_tokens_owner_nor_the_probes() {
     let strangers = Vec::from_iter((0..600).map(|index| hold(node, requests[index % 3])));
     drop(watcher());
     node.await_ready();
-    assert_eq!(node.request("PUT", "/v1/blocks/1", &authorized, &block(1)).status, 201);
+    assert_eq!(node.request("PUT", "/v1/blocks/1", &authorized, &block(1)).status, 202);
     assert_eq!(next_line(&mut first, "event: "), "event: delivered");
     drop(strangers);
 

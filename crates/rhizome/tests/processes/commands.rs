@@ -205,7 +205,7 @@ fn watch_after_a_break_before_the_first_event(blocks: u64) -> Output {
     // The node's API is elsewhere meanwhile.
     let api = std::mem::replace(&mut node.files.api, addresses(1).next().unwrap());
     node.start_as(node.command().args(["--api", &node.files.api.to_string()]));
-    (1..=blocks).for_each(|height| assert_eq!(node.publish(height, b"block").status, 201));
+    (1..=blocks).for_each(|height| assert_eq!(node.publish(height, b"block").status, 202));
     node.kill();
     node.files.api = api;
     node.start();
@@ -240,7 +240,7 @@ fn status_does_not_call_a_producer_healthy_that_can_no_longer_sign() {
 
     // Its client's heights are now far behind.
     assert_eq!(producer.publish(1_000_000, b"a slip").status, 201);
-    producer.put(2, b"block").assert_error(409, "too_old");
+    producer.put(2, b"block").assert_error(410, "too_old");
     assert!(status(producer).contains("refused to sign height 2"), "{}", status(producer));
     output(&mut publish(producer, &[]));
     assert!(!status(producer).contains("refused"), "{}", status(producer));

@@ -36,7 +36,7 @@ fn a_client_that_judges_decides_which_blocks_its_node_takes() {
     let mut questions = judge.questions();
     let [refused, elected] = [(1, "bad0"), (2, "900d")].map(|(height, note)| {
         let path = format!("/v1/blocks/{height}?note={note}");
-        assert_eq!(producer.request("PUT", &path, &[], &block(height)).status, 201);
+        assert_eq!(producer.request("PUT", &path, &[], &block(height)).status, 202);
         let question = questions.next().unwrap();
         assert_eq!((&question["height"], &question["note"]), (&json!(height), &json!(note)));
         question
@@ -217,7 +217,7 @@ fn a_block_that_its_producer_has_cancelled_can_still_be_fetched_by_hash() {
 #[test]
 fn a_block_that_its_producer_has_cancelled_goes_out_if_it_is_put_again() {
     let (network, bytes) = cancelled_at_its_producer();
-    assert_eq!(network.nodes[0].publish(1, &bytes).status, 200);
+    assert_eq!(network.nodes[0].publish(1, &bytes).status, 202);
     network.nodes[1].await_bytes(1, &bytes);
 }
 
@@ -244,7 +244,7 @@ fn a_verdict_can_be_repeated_but_not_changed() {
     let [producer, judge] = &network.nodes[..] else { unreachable!() };
     let mut questions = judge.questions();
     for (height, relay) in [(1, false), (2, true)] {
-        assert_eq!(producer.publish(height, &block(height)).status, 201);
+        assert_eq!(producer.publish(height, &block(height)).status, 202);
         let path = format!("/v1/headers/{}", questions.next().unwrap()["id"].as_str().unwrap());
         let answer = |relay| send(judge, "PUT", &path, json!({ "relay": relay }));
         assert_eq!([answer(relay).status, answer(relay).status], [204, 204]);

@@ -30,6 +30,19 @@ fn a_confirmed_block_outlives_its_producers_disk_and_one_more() {
 }
 
 #[test]
+fn a_producer_that_wants_no_copies_calls_no_block_confirmed() {
+    let network =
+        Network::laid_out(3, |layout| layout.nodes[0].settings.publish_copies = Some(0)).start();
+    network.nodes[1..].iter().for_each(|relay| relay.signal(Signal::STOP));
+    for _ in 0..2 {
+        let answer = network.nodes[0].publish(1, &block(1));
+        assert_eq!((answer.status, &answer.json()["confirmed"]), (202, &false.into()));
+        assert_eq!(network.nodes[0].block(1).status, 200);
+    }
+    network.nodes[0].publish(1, &block(2)).assert_error(409, "conflict");
+}
+
+#[test]
 fn a_producer_that_is_cut_off_goes_on_signing_and_confirms_nothing_until_it_is_back() {
     let network = Network::ready(3);
     let [producer, relays @ ..] = &network.nodes[..] else { unreachable!() };

@@ -183,7 +183,10 @@ fn a_dead_half_is_replaced_by_a_refounding() {
     network.nodes[4].start();
     await_epoch(&network.nodes[0], 2_000_000, 3);
     await_status(&network.nodes[4], &[&line.replace(", open = true", "")]);
-    network.nodes[0].publish(5, &block(5)).assert_error(409, "too_old");
+    network.nodes[0].publish(5, &block(5)).assert_error(410, "too_old");
+    let is_final = |answer: &crate::network::Answer| answer.status != 503;
+    let answer = eventually("a final answer", || Some(network.nodes[0].block(4)).filter(is_final));
+    answer.assert_error(424, "forgotten");
     fs::write(&file, block(6)).unwrap();
     let mut publish = client(&network.nodes[0], &["publish", file.to_str().unwrap()]);
     eventually("the command finds the height", || {

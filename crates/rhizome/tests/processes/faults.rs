@@ -331,7 +331,7 @@ fn a_producer_killed_in_mid_block_finishes_it_and_signs_no_other() {
     // At this rate the block would take more than half a minute.
     producer.start_as(producer.command().args(["--uplink-mbit", "1"]));
     let bytes = noise(1, 4 << 20);
-    assert_eq!(producer.publish(1, &bytes).status, 201);
+    assert_eq!(producer.publish(1, &bytes).status, 202);
     producer.kill();
     relays.iter().for_each(|relay| assert_ne!(relay.block(1).status, 200));
 

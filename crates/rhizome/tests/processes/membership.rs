@@ -252,7 +252,7 @@ fn alone_with_blocks(heights: RangeInclusive<u64>) -> (Network, impl Fn(u64) -> 
         roster(Schedule::Any, &members, &[0]).with_first_height(first.try_into().unwrap())
     };
     start_with(&mut network.nodes[0], &from(1));
-    heights.for_each(|height| assert_eq!(network.nodes[0].publish(height, b"block").status, 201));
+    heights.for_each(|height| assert_eq!(network.nodes[0].publish(height, b"block").status, 202));
     (network, from)
 }
 
@@ -370,7 +370,7 @@ fn a_header_that_waited_does_not_enter_once_its_producer_has_been_retired() {
     let [retired, honest, relay] = &network.nodes[..] else { unreachable!() };
     // Far beyond the others' horizon, so its header waits there.
     set_position(retired, 100);
-    assert_eq!(retired.publish(101, b"of the retired key").status, 201);
+    assert_eq!(retired.publish(101, b"of the retired key").status, 202);
     thread::sleep(Duration::from_secs(2));
 
     members[0].last_height = Some(10);
@@ -422,7 +422,7 @@ fn blocks_of_a_replaced_key_that_a_node_missed_are_a_gap() {
 #[test]
 fn a_new_key_is_refused_the_heights_that_the_old_one_used_up() {
     let network = after_a_stolen_key();
-    assert_eq!(network.nodes[1].put(2, b"another block").status, 409, "it signed height 2");
+    assert_eq!(network.nodes[1].put(2, b"another block").status, 410, "it signed height 2");
 }
 
 #[test]

@@ -166,14 +166,14 @@ fn status_says_that_the_roster_refuses_what_neighbours_send() {
     eventually("it is healthy", || {
         status(stale).contains("state    ready and healthy").then_some(())
     });
-    assert_eq!(producer.publish(1, &block(1)).status, 201);
+    assert_eq!(producer.publish(1, &block(1)).status, 202);
     stale.await_blocks([1]);
 
     // This roster gives every height to a producer that is not running.
     let mut wrong = members.clone();
     wrong[0].last_height = Some(1);
     reload(stale, &roster(Schedule::Any, &wrong, &[0, 1, 2]));
-    assert_eq!(producer.publish(2, b"unwanted").status, 201);
+    assert_eq!(producer.publish(2, b"unwanted").status, 202);
     eventually("it says why", || status(stale).contains("its roster does not allow").then_some(()));
 }
 

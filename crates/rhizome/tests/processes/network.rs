@@ -31,6 +31,8 @@ pub struct Network {
 }
 
 pub struct Node {
+    /// The status that a new block gets here, by the settings that were laid out.
+    pub taken: u16,
     pub files: LaidOutNode,
     /// The UDP address, or that of the API if the roster has no single one.
     pub address: SocketAddr,
@@ -60,6 +62,7 @@ impl Network {
         let files = layout.write(dir.path()).unwrap().into_iter();
         let nodes = files.zip(layout.nodes).map(|(files, plan)| Node {
             address: plan.address.single().unwrap_or(files.api),
+            taken: if plan.settings.publish_copies == Some(0) { 202 } else { 201 },
             files,
             process: None,
             token: Mutex::default(),
@@ -76,7 +79,7 @@ impl Network {
     /// Publishes the usual block for each height, and waits until every running node has it.
     pub fn spread(&self, heights: impl IntoIterator<Item = u64>) {
         for height in heights {
-            assert_eq!(self.nodes[0].publish(height, &block(height)).status, 201);
+            assert_eq!(self.nodes[0].publish(height, &block(height)).status, self.nodes[0].taken);
             self.nodes
                 .iter()
                 .filter(|node| node.process.is_some())

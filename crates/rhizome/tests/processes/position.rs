@@ -32,11 +32,11 @@ fn position(node: &Node) -> Option<u64> {
 /// The second producer signs three windows of far turns, and then the first signs its own.
 fn run_ahead_and_publish(network: &Network, honest: u64) {
     for height in (1000..1024).step_by(2) {
-        assert_eq!(network.nodes[1].publish(height, &block(height)).status, 201);
+        assert_eq!(network.nodes[1].publish(height, &block(height)).status, 202);
     }
     // Time enough for those to spread, and to push older heights out.
     sleep(Duration::from_secs(3));
-    assert_eq!(network.nodes[0].publish(honest, &block(honest)).status, 201);
+    assert_eq!(network.nodes[0].publish(honest, &block(honest)).status, 202);
     network.nodes[2].await_blocks([honest]);
     network.nodes[2].block(1000).assert_error(404, "not_found");
 }
@@ -70,8 +70,8 @@ fn a_node_whose_client_knows_nothing_yet_catches_up_by_its_neighbours_position()
     let mut network = two_producers(None);
     network.nodes[2].kill();
     network.nodes[..2].iter().for_each(|node| set_position(node, 500));
-    assert_eq!(network.nodes[0].publish(501, &block(501)).status, 201);
-    assert_eq!(network.nodes[1].publish(1000, &block(1000)).status, 201);
+    assert_eq!(network.nodes[0].publish(501, &block(501)).status, 202);
+    assert_eq!(network.nodes[1].publish(1000, &block(1000)).status, 202);
 
     network.nodes[2].start();
     let relay = &network.nodes[2];
@@ -97,7 +97,7 @@ fn a_follower_goes_on_when_the_validator_beside_one_of_its_pins_stops() {
     // Time enough for the follower to hear of that.
     sleep(Duration::from_secs(2));
     for height in 1..=30 {
-        assert_eq!(members[(height as usize - 1) % 2].publish(height, &block(height)).status, 201);
+        assert_eq!(members[(height as usize - 1) % 2].publish(height, &block(height)).status, 202);
         members[..4].iter().for_each(|node| set_position(node, height));
     }
     members[3].await_blocks([30]);

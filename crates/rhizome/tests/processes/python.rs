@@ -141,7 +141,7 @@ fn assert_tells_of_each_height_once(command: &str, verb: &str, file_name: impl F
     });
     let network = network.start();
     let (node, saved) = (&network.nodes[0], network.dir.path().join("saved"));
-    let publish = |height| assert_eq!(node.publish(height, &noise(height, 100)).status, 201);
+    let publish = |height| assert_eq!(node.publish(height, &noise(height, 100)).status, 202);
     publish(1);
     let follower = Follower::start(client(node).arg(command).arg(&saved));
     assert_eq!(follower.lines(1), [format!("{verb} 1")]);

@@ -137,7 +137,7 @@ fn a_block_under_a_key_that_has_been_replaced_gets_a_final_answer() {
     network.nodes[1..].iter().for_each(|node| drop(reload(node, &next)));
     assert_eq!(producer.request("PUT", "/v1/blocks/2?confirm=false", &[], &block(2)).status, 202);
     reload_disowning(producer, &next);
-    producer.publish(2, &block(2)).assert_error(409, "too_old");
+    producer.publish(2, &block(2)).assert_error(410, "too_old");
     network.spread([3]);
 }
 
@@ -332,7 +332,7 @@ fn the_signer_refuses_bad_requests_and_does_not_start_without_its_record() {
     text(&mut home.command(&["--init", "5"]));
     let _signer = home.start("signer", &["1"]);
     assert_eq!(socket.sign(&Header { height: Height(5), ..first }), Err(SignError::TooOld));
-    network.nodes[0].publish(4, &block(4)).assert_error(409, "too_old");
+    network.nodes[0].publish(4, &block(4)).assert_error(410, "too_old");
     network.spread([6]);
 }
 
@@ -418,7 +418,7 @@ fn no_kill_of_the_node_or_the_signer_gets_two_blocks_signed_for_a_height() {
             let request = ureq::put(format!("http://{api}/v1/blocks/{height}?confirm=false"));
             let request = request.config().proxy(None).build().header("authorization", bearer);
             height = match request.send(&rand::random::<[u8; 32]>()) {
-                Ok(_) | Err(ureq::Error::StatusCode(409)) => height + 1,
+                Ok(_) | Err(ureq::Error::StatusCode(409 | 410)) => height + 1,
                 Err(_) => {
                     thread::sleep(Duration::from_millis(1));
                     let newest =

@@ -46,13 +46,13 @@ fn assert_needs_the_word(has_backup: bool) {
     }
     assert!(String::from_utf8_lossy(&producer.get("/metrics").body).contains("rhizome_outdated 1"));
     producer.set_highest_signed(2);
-    producer.publish(2, b"other bytes").assert_error(409, "too_old");
+    producer.publish(2, b"other bytes").assert_error(410, "too_old");
     network.spread([3]);
     assert_eq!(producer.get("/v1/status").json()["outdated"], false);
 
     network.nodes[0].kill();
     network.nodes[0].start();
-    network.nodes[0].publish(2, b"other bytes").assert_error(409, "too_old");
+    network.nodes[0].publish(2, b"other bytes").assert_error(410, "too_old");
     network.nodes[1].start();
     network.spread([4]);
     for node in &network.nodes {

@@ -204,7 +204,7 @@ fn a_stream_that_stalls_times_out_and_leaves_the_nodes_ready() {
 fn an_open_stream_holds_no_later_block_back() {
     let (network, bytes, upload, _) = in_mid_stream();
     network.spread([3]);
-    upload.finish(&bytes[2 * MIB..]).assert_error(409, "too_old");
+    upload.finish(&bytes[2 * MIB..]).assert_error(410, "too_old");
     let upload = Upload::begin(&network.nodes[0], 4, &bytes[..2 * MIB]);
     Reader::open(&network.nodes[1], 4).await_most_of(&bytes[..2 * MIB]);
     assert_eq!(upload.finish(&bytes[2 * MIB..]).status, 201);
@@ -253,7 +253,7 @@ fn a_producer_that_has_lost_its_disk_signs_nothing_against_a_broken_stream() {
     producer.await_ready();
     producer.put(2, &other).assert_error(503, "outdated");
     producer.set_highest_signed(2);
-    producer.publish(2, &other).assert_error(409, "too_old");
+    producer.publish(2, &other).assert_error(410, "too_old");
     assert_eq!(producer.publish(3, &other).status, 201);
 }
 

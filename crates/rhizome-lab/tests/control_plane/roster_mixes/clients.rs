@@ -141,7 +141,12 @@ impl Story {
             }
             Put::Later => {}
             Put::Conflict | Put::TooOld => {
-                self.note(self.check_refusal(node, name, &format!("{put:?} at once"), false));
+                self.note(self.check_refusal(
+                    node,
+                    name,
+                    &format!("{put:?} at once"),
+                    (false, matches!(put, Put::TooOld)),
+                ));
             }
         }
     }
@@ -191,7 +196,12 @@ impl Story {
         let Some(store) = &mut self.net.nodes[node].store else { return };
         for height in std::mem::take(&mut store.conflicts) {
             if let Some(hash) = self.clients[node].signing.remove(&height.0) {
-                self.note(self.check_refusal(node, BlockName { height, hash }, "overtaken", false));
+                self.note(self.check_refusal(
+                    node,
+                    BlockName { height, hash },
+                    "overtaken",
+                    (false, false),
+                ));
             }
         }
         if self.net.now - self.clients[node].put_at > SYNCED_WITHIN {
@@ -224,7 +234,7 @@ impl Story {
                     node,
                     name,
                     &format!("{ended:?}"),
-                    ended.is_ruled_out,
+                    (ended.is_ruled_out, ended.rival.is_none()),
                 ));
             }
         }

@@ -52,7 +52,7 @@ enum Breach {
     NoCustodian,
     /// All say "healthy", and a witness whose disk was replaced lacks such a block.
     HealthyTooSoon,
-    /// Confirmed bytes got a 409 from a node that has given their 201, on the same disk.
+    /// Confirmed bytes got a 409 or a 410 from a node that has given their 201, on the same disk.
     ConfirmedRefused,
     /// Confirmed bytes got a 409 from any other producer.
     ForgottenRefused,

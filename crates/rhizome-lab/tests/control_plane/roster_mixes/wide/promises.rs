@@ -3,7 +3,7 @@
 //!
 //! 1. A sound witness in office has the very bytes of each confirmed block of the window. After a change of its
 //!    disk, a witness has them all before it says "healthy".
-//! 2. Those bytes get no 409, and neither do any at a height that was never in dispute.
+//! 2. Those bytes get no 409, nor a 410 where they had their 201. No bytes get either at a height that was never in dispute.
 //! 3. A producer prunes no block that it has accepted until a quorum has stored it, and no node prunes within its window.
 //! 4. A ready node has delivered each of the newest confirmed blocks and has its file, unless its own client has waived
 //!    the block, or it has delivered another at that height.
@@ -135,13 +135,13 @@ impl Story {
         self.await_answers()
     }
 
-    /// Judges a 409 for these bytes. With `is_closed`, witnesses have ruled them out.
+    /// Judges a 409 for these bytes, or a 410 if they are `too_old`. With `is_closed`, witnesses have ruled them out.
     pub fn check_refusal(
         &self,
         node: usize,
         name: BlockName,
         why: &str,
-        is_closed: bool,
+        (is_closed, is_too_old): (bool, bool),
     ) -> Judged {
         let height = name.height.0;
         if !self.is_wide() || height < self.wide.owed.lowest() || self.is_disowned(height) {
@@ -152,7 +152,8 @@ impl Story {
             let remembers = self.confirmed[&height].told_by.contains(&node);
             let breach =
                 if remembers { Breach::ConfirmedRefused } else { Breach::ForgottenRefused };
-            return Err((breach, details()));
+            // Without a record of the 201, a 410 is true: it says that the bytes may have been confirmed.
+            return breach.unless(is_too_old && !remembers, details);
         }
         // A liar disputes any height by naming a block that it has made up.
         let is_disputed = !self.cast.liars.is_empty() || self.was_in_dispute(name);

@@ -5,9 +5,6 @@ use crate::roster_mixes::kind::Kind;
 use crate::roster_mixes::runs::{Plot, play, seeds};
 use crate::roster_mixes::{Breach, Seen};
 
-/// The kinds of breach that have an expected failure, in [`crate::repeated_puts`].
-const OPEN: [Breach; 1] = [Breach::ForgottenRefused];
-
 /// The least that a hundred histories must have seen. Most are about half of what they do see.
 const LEAST: [(Seen, usize); 12] = [
     (Seen::Confirmed, 7000),
@@ -26,8 +23,7 @@ const LEAST: [(Seen, usize); 12] = [
 
 #[test]
 fn long_histories_amid_judges_and_failing_disks_keep_the_promises() {
-    let mut findings = play(seeds(0..52).map(Plot::wide), None);
-    findings.breaches.retain(|breach, _| !OPEN.contains(breach));
+    let findings = play(seeds(0..52).map(Plot::wide), None);
     assert!(
         findings.breaches.is_empty(),
         "the seeds that broke a promise: {:?}",
