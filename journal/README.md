@@ -117,6 +117,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [A pin's tallies](tallies.md) | current | |
 | [Keepers by stake](keepers-by-stake.md) | current | |
 | [Numbered starts](numbered-starts.md) | current | |
+| [Stable quorums, and final answers](stable-quorums.md) | current | |
 | [A remote signer](signer.md) | current | |
 
 ## How does a node run?

@@ -48,7 +48,7 @@ To stay out of office meanwhile would stop a chain of four whenever one is down 
 
 A return also [closes](bugs/ma3-restored-witnesses-confirm-a-pruned-height.md) the heights that its sources have pruned and its disk lacked. We first left those to the watermark, which a position can hold back for good.
 
-A block without a quorum [may still get one](bugs/nd1-receipt-outlives-its-disk.md) from a receipt of the lost disk, for as long as a producer's wait lasts. That is open.
+A block without a quorum [may still get one](bugs/nd1-receipt-outlives-its-disk.md) from a receipt of the lost disk, for as long as a producer's wait lasts. So the producer counts only [a stable quorum](stable-quorums.md).
 
 ## Ended epochs
 

@@ -24,11 +24,8 @@ These are the open and partly fixed bugs, worst first.
 
 | What you see | What to do |
 |---|---|
-| A witness that returns with an empty or old disk within 10 s [can lack a block that its old receipt confirms](nd1-receipt-outlives-its-disk.md). After a second such disk, the height can get another 201. | Leave it down for 15 s. |
-| A producer that has no record of a 201 [answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) after a refounding, or a handover that shut the height. | Fetch the block by hash before you believe a 409. |
-| If two witnesses restart three times between them while a third is away, and one has a third of the stake, [a block that the judges refuse can get the true leader's a 409](kd6-second-heir-keeps-a-stray.md). After two restarts its first `PUT` can end in `unconfirmed`. | Put it again, or go on to a later height. |
+| After two restarts while a third witness is away, [a block that the judges refuse can hold the true leader's up](kd6-second-heir-keeps-a-stray.md) until its first `PUT` has ended in `unconfirmed`. | Put it again. |
 | If all witnesses lose the files of a disputed height's confirmed block, [nodes say "ready" without it](losers-header-outlasts-lost-copies.md). | Ask for it by hash. |
-| Just after a roster of three with two witnesses has grown, [one restored backup can give a false 404](ka3-one-of-two-witnesses-denies-a-block.md). | Give that witness an empty disk instead. |
 | Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
 | [A node that is cut off says "ready" for up to 5 s](b19-ready-outlasts-a-cut.md), without the blocks that are confirmed meanwhile. | Ask for the block, since each 404 is checked afresh. |
 | [A client that is given only an address believes whoever listens there](tk3b-client-without-a-token-believes-a-stranger.md), even its 201. | Give clients `--config` or the token's file. |
@@ -47,12 +44,10 @@ These are the open and partly fixed bugs, worst first.
 | The simplex example [stalls if all its validators lose their disks](kb1-simplex-validator-with-an-old-disk-forks.md) before a follower has every final block. | Replace one validator's disk at a time. |
 | [A witness with over two thirds of the stake that loses its disk](g6-large-witness-never-returns.md) never takes office again, and nothing is confirmed. | Refound. |
 | A start that disowns blocks of 0.3.0, or of 0.4.0 after a repeated `PUT`, [marks them as abandoned](mc6-confirmed-blocks-are-marked-abandoned.md), and their producer may then sign nothing. | Delete the marks, as `status` says. |
-| After a refounding or a lost disk, a producer [marks blocks that all witnesses have as abandoned](nc1-refounding-abandons-stored-blocks.md). Two refoundings can fill their room, and it then signs nothing. | Delete the marks, as `status` says. |
-| A producer that [restarts before a quorum has answered its word](na1-restart-undoes-a-fresh-word.md) is `outdated` again. | Give the word again. |
 | [`status` can stay degraded](nc4-status-stays-degraded.md) at a sound node, which holds a recipe up. | Read its reason. |
 | In [a few simulated histories](fresh-wide-histories-stall.md) of many faults and changes of validators, a node or a handover stalls, or a node is ready without a file that it has lost. | No way out was tried. |
 | A follower that has lost files [can stay unready behind a pin with a short window](follower-stalls-behind-a-short-window.md). | Give pins a window as long as their followers'. |
-| A height that all other nodes have pruned [gets "ask again" until this one prunes it too](b59-ask-again-for-ever.md). | Give all nodes the same `retain_blocks`. |
+| A disowned height [gets "ask again" until this node prunes it](b59-ask-again-for-ever.md). | Ask by hash. |
 | [Two of three witnesses stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md), until the third is back. | Have four witnesses. |
 | [A chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md) if the new term begins over 16 of its usual steps after the last block, and beyond the horizon. | Lower the old key's `last_height` to its last block. |
 
@@ -110,7 +105,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each. Findings that are one bug share a file.
 
-## Open (48)
+## Open (44)
 
 | Bug | Found by |
 |---|---|
@@ -127,7 +122,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [B19. A node that is cut off says "ready" for up to 5 s](b19-ready-outlasts-a-cut.md) | the project's own audits |
 | [B3. Blocks at rounds that never began count towards the window](b3-unused-rounds-count.md) | the project, as [the cost of an earlier fix](c04-skipped-heights-erase-the-window.md) |
 | [B52. A client that has lost a broken stream's bytes cannot fill that height](b52-broken-stream-binds-its-height.md) | the project |
-| [B59. Some requests get "ask again" where no try can succeed](b59-ask-again-for-ever.md) | the project, as a cost of other fixes |
 | [B67. A hostile producer's early blocks use up their heights](b67-early-blocks-use-up-heights.md) | the project, as a documented limit |
 | [B70. Cloned nodes repeat nonces, and some keys live long](b70-limits-of-the-link-keys.md) | the list of known bugs |
 | [B71. What a remote signer does not guard](b71-what-a-remote-signer-does-not-guard.md) | the list of known bugs |
@@ -154,16 +148,13 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [After all witnesses have lost a disputed block, nodes stay on the loser's header](losers-header-outlasts-lost-copies.md) | a second reader, from an assertion that had been taken out of a test |
 | [N9. A node that is never idle believes in random loss for ever](n09-random-loss-is-believed-for-ever.md) | outside review |
 | [N10. `lean` breaks when blocks are rare](n10-rare-blocks-break-lean.md) | outside review |
-| [NA1. A producer that restarts just after its word is outdated again](na1-restart-undoes-a-fresh-word.md) | a tester of the core |
 | [NA4. A block that its producer cancels in flight can go on at the line's rate](na4-cancelled-block-goes-on-from-its-producer.md) | the audit's `chores`, played by a tester of the core |
-| [NC1, NC2. Blocks that all witnesses have are marked as abandoned](nc1-refounding-abandons-stored-blocks.md) | a tester of the operator's tools |
 | [NC4. `status` stays degraded at a sound node](nc4-status-stays-degraded.md) | testers of the operator's tools and of the witnesses |
-| [ND1. A receipt outlives the disk that gave it, and a height gets two 201s](nd1-receipt-outlives-its-disk.md) | a tester of [KD6](kd6-second-heir-keeps-a-stray.md)'s fix |
 | [NE2. A starved node on a narrow line gets live blocks late while it catches up](ne2-expiring-blocks-make-live-ones-late.md) | a tester of [ME3](me3-hiccups-slow-down-catch-up.md)'s fix |
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (53)
+## Partly fixed (52)
 
 | Bug | Found by |
 |---|---|
@@ -173,6 +164,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [B2. A position that is far too high takes away a node's guard](b2-far-position-removes-the-guard.md) | the project, as a documented limit |
 | [B24. A height that the operator gives too low can be signed again](b24-false-word-frees-a-height.md) | the project |
 | [B4. Over a third of the producers, or whoever adds the last key, can lead nodes astray](b4-keepers-lead-nodes-astray.md) | the project, as [the cost of an earlier fix](c05-one-producer-erases-nodes.md) |
+| [B59. Some requests get "ask again" where no try can succeed](b59-ask-again-for-ever.md) | the project, as a cost of other fixes |
 | [B61. The cryptography is unaudited, and the newest kernels had not run under a sanitizer](b61-curve-code-is-unaudited.md) | the list of known bugs |
 | [B68. A stream that ends with other bytes, or a second set of manifests, leaves no evidence](b68-faults-that-leave-no-evidence.md) | the project |
 | [B9. Deliveries are lost if both copies of the log lose them](b9-both-copies-lose-records.md) | the project |
@@ -193,7 +185,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [K9. A node exchanges pieces of one block with more than twelve peers](k09-more-than-twelve-peers.md) | outside review |
 | [K11. An honest producer is refused after a restart, and its block is late](k11-producer-is-refused-after-a-restart.md) | outside review |
 | [K13. The checker's excuses passed real breaches](k13-checker-passes-breaches.md) | outside review |
-| [KA3. One new disk of two witnesses denies a confirmed block](ka3-one-of-two-witnesses-denies-a-block.md) | a tester of the core |
 | [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [KD6. Two witnesses that have inherited a stray keep each other from refuting it](kd6-second-heir-keeps-a-stray.md) | a tester of [KA2](ka2-inherited-stray-shuts-out-a-block.md)'s fix |
 | [M11. A bad piece can go unseen, so its sender is not cut off](m11-bad-pieces-go-unseen.md) | outside review |
@@ -217,11 +208,10 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [T22. A producer behind a closed NAT confirms nothing if a third of its witnesses are behind one too](t22-closed-nats-stop-confirmations.md) | a tester of the promises |
 | [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 | [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
-| [A producer that has no record of a 201 answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (487)
+## Fixed (492)
 
 | Bug | Found by |
 |---|---|
@@ -391,6 +381,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [K12 and N11. The lab reported breaches that were its own](k12-lab-raises-false-alarms.md) | outside review |
 | [KA1. A restart and a handover confirm a second block](ka1-handover-confirms-an-inherited-loser.md) | a tester of the core |
 | [KA2. An inherited stray gets the true leader's block a 409](ka2-inherited-stray-shuts-out-a-block.md) | a tester of the core |
+| [KA3. One new disk of two witnesses denies a confirmed block](ka3-one-of-two-witnesses-denies-a-block.md) | a tester of the core |
 | [KA5. An emptied producer refuses confirmed bytes before it has their header](ka5-409-before-the-header-has-come.md) | a tester of the core |
 | [KB2. An archive that has returned is not asked again](kb2-returned-archive-is-not-asked.md) | a tester of the clients |
 | [KB4. A pin with a new disk hides its follower's archive](kb4-new-pin-hides-its-followers-archive.md) | a tester of the clients |
@@ -469,13 +460,16 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [N3. One TCP flow beside the producer wears its rate down](n03-tcp-flow-wears-the-rate-down.md) | outside review |
 | [N7. With one neighbour the producer sends all its reserve parity](n07-sole-neighbour-gets-all-parity.md) | outside review |
 | [N12. After a deep dip a producer rations its honest neighbours](n12-dip-rations-honest-neighbours.md) | outside review |
+| [NA1. A producer that restarts just after its word is outdated again](na1-restart-undoes-a-fresh-word.md) | a tester of the core |
 | [NA2. A producer ignores the cancel of a block that waits to be signed](na2-cancel-before-signing-is-ignored.md) | a tester of the core |
 | [A path that narrows was noticed only after a second](narrowed-path-noticed-late.md) | a test, once the timing of idle links had shifted |
 | [NB1. The Python chain's validator ends after a lost disk](nb1-python-chain-ends-after-a-lost-disk.md) | a tester of the clients |
 | [NB2. A block that is too large for a proxy ends the archive](nb2-archive-ends-behind-a-proxy.md) | a tester of the clients |
 | [NB3. After a signer's record is made anew, `rhizome publish` fails with a false reason](nb3-publish-stops-after-a-signers-init.md) | a tester of the clients |
 | [NB4. One damaged block that nobody else has stops `client.py follow`](nb4-follow-stalls-at-a-lost-block.md) | a tester of the clients |
+| [NC1, NC2. Blocks that all witnesses have are marked as abandoned](nc1-refounding-abandons-stored-blocks.md) | a tester of the operator's tools |
 | [NC3. `config check` prints settings that are stricter than the real ones](nc3-printed-settings-are-stricter.md) | a tester of the operator's tools |
+| [ND1. A receipt outlives the disk that gave it, and a height gets two 201s](nd1-receipt-outlives-its-disk.md) | a tester of [KD6](kd6-second-heir-keeps-a-stray.md)'s fix |
 | [NE1. Spare fragments ignore a loss that begins while blocks flow](ne1-spares-ignore-loss-that-begins-under-load.md) | a tester of [ME2](me1-spare-fragments-escape-the-limits.md)'s first fix |
 | [A producer drops its only honest neighbour, with a dead member for its replacement](neighbour-is-dropped-for-a-dead-one.md) | a tester of the operator's tools |
 | [A member that becomes a follower says ready on an island](new-follower-is-ready-on-an-island.md) | a tester of the operator's changes |
@@ -686,6 +680,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A sought block that has waited its turn takes a detour](waiting-block-takes-a-detour.md) | a test whose random draws had shifted |
 | [`rhizome watch` skips blocks if its stream breaks before the first event](watch-skips-blocks-before-its-first-event.md) | a tester of the clients and connectors |
 | [With a wide horizon, a node that has missed 300 blocks deadlocks with its host](wide-horizon-deadlocks-with-a-host.md) | a tester |
+| [A producer that has no record of a 201 answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [A witness that moved on alone was never ready again](witness-moves-to-an-abandoned-epoch.md) | a simulated change of stake that was undone within 30 ms |
 | [WT1. Backups that are restored one by one give a height two confirmed blocks](wt1-restored-witnesses-vouch-for-the-loser.md) | a tester of the fixes to the witnesses |
 | [WT2 = WT4. A block that only its producer has passes for a confirmed one](wt2-stray-block-is-inherited.md) | a tester of the fixes to the witnesses |

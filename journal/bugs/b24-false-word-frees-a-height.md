@@ -15,4 +15,6 @@ It must sign that height in the first, or no lost disk could ever be replaced. T
 
 **Cost.** None.
 
+**A signer's old record** beside a lost disk [is now found out](../stable-quorums.md#a-signers-old-record), unless the copy is from after the node's last start and after the last block that witnesses show.
+
 **Second reading** (model-labelled, by reading). The argument holds for the word and for a refounding, but not for a signer's old record beside a lost disk. That node sees a later claim of its key, and signs only because a signer's heights need no word: asking for one there, or keeping the claim in the signer's record, is untried.

@@ -1,16 +1,13 @@
 # KA3. One new disk of two witnesses denies a confirmed block
 
-**Status:** partly fixed. **Found by:** a tester of the core, on real processes.
+**Status:** fixed. **Found by:** a tester of the core, on real processes.
 
 **How it showed.** A hidden producer had two sentries, and got a 201 from one. That one lost its disk while the producer was down, and both said 404.
 
 **Cause.** In a roster of three, either of two witnesses confirms the third member's block. An empty disk copied only from the other witness.
 
-**Fix.** After any start it hears the producer too, if that is public or its pin. With an empty disk it does so in any roster with two witnesses and one producer, which may have grown from three (KD5).
+**Fix.** Two witnesses need both for a confirmation, like any other two. 0.5.0 instead made a returning witness hear the producer. That missed a backup in a roster that had grown, and the wait after any start made every node unready (MD4).
 
-**Test.** `an_emptied_one_of_two_witnesses_hears_the_producer_*` in `crates/rhizome-lab/tests/control_plane/returns.rs`, and the two after it.
+**Test.** `one_of_two_witnesses_confirms_nothing_*` in `crates/rhizome-lab/tests/control_plane/returns.rs`, and the three after it.
 
-**Cost.** It takes no office while that producer is down.
-
-**Still open.** A backup in a roster that has grown passes for a sound disk: `and_so_does_a_restored_one_then` is expected to fail. We tried the wait after any start. With the producer down, one clean restart then made every node unready (MD4), which is far likelier, and we undid that.
-A cure needs the epoch's record to say that the roster had three members.
+**Cost.** A producer with two sentries gets 503 `unconfirmed` while one is down. Its blocks still flow.

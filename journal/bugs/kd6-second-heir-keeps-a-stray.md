@@ -16,4 +16,6 @@ The 201 takes 10.4 s (simulated), so the first `PUT` still ends in `unconfirmed`
 
 **Cost.** The other block waits up to 10 s for each further heir. A block that has truly lost gets its 409 up to 25 s later.
 
-**Still open (ND3).** Denials are not on disk. If the first heir restarts again before the absent witness is back, the other block gets 409 as before (real, 2 runs of 2). `nor_does_it_after_the_first_heir_has_restarted_again` is expected to fail. Left to try: keep them in the epoch's record.
+**ND3.** Denials were not on disk. If the first heir restarted again before the absent witness was back, the other block got 409 as before (real, 2 runs of 2). A witness with a third of the stake now [saves them](../stable-quorums.md#denials-on-disk), and `nor_does_it_after_the_first_heir_has_restarted_again` passes.
+
+**Still open.** The first `PUT` that ends in `unconfirmed`. By reading, a smaller witness that restarts again also keeps the stray, if a third of the stake held that at its return.

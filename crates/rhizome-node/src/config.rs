@@ -124,7 +124,7 @@ pub struct Config {
     pub publish_quorum: Option<usize>,
     /// The fewest other nodes that must have synced a block before publishing it succeeds. A quorum of the
     /// producer's [witnesses](Roster::wish) must in any case, so a higher number never means fewer copies.
-    /// With 0 there are no witnesses: a lost disk can then lose a confirmed block, and confirm its height again.
+    /// With 0 there are no witnesses, and a `PUT` gets 202: a lost disk can then lose a block, and sign its height again.
     pub publish_copies: usize,
     /// Whether a producer refuses a `publish_copies` of up to 2 that it could never meet, as it does a higher one, and never
     /// settles for one copy among three nodes. Settings that give the number do. The default must suit a network of two.
