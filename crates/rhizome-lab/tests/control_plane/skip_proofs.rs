@@ -178,7 +178,7 @@ fn a_block_under_a_false_skip_is_delivered_or_a_gap_if_the_cut_heals_while_it_li
 #[test]
 fn neither_a_node_nor_its_follower_believes_a_header_that_only_they_have() {
     let mut net = back_from_an_island(15_000);
-    assert_eq!([7, 8].map(|node| net.request(node, 12)), ["not_ready"; 2]);
+    assert_eq!([7, 8].map(|node| net.request(node, 12)), ["forgotten", "not_ready"]);
     chain(&mut net, 251..=480, 50, &[]);
     assert_eq!([7, 8].map(|node| net.nodes[node].disk.is_gap(12)), [true; 2], "a gap is silent");
 }
