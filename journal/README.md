@@ -105,7 +105,8 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [The watermark](watermark.md) | current | |
 | [Leaps on probation](leaps.md) | current | |
 | [Blocks on the witnesses' word](witnessed.md) | current | |
-| [Blocks that linger](lingering.md) | current | |
+| [Blocks that linger](lingering.md) | superseded | [Keeping blocks by time and bytes](retention-by-time.md) |
+| [Keeping blocks by time and bytes](retention-by-time.md) | current | |
 | [Receipts](receipts.md) | partly superseded | [epochs](epochs.md) |
 | [Epochs](epochs.md) | partly superseded | [what a witness holds](custody.md) |
 | [What a witness holds](custody.md) | current | |

@@ -1,5 +1,7 @@
 # Blocks that linger
 
+> **History.** [Keeping blocks by time and bytes](retention-by-time.md) has replaced all of this.
+
 **Problem.** Two promises met. A node that was away for less than the window misses nothing, and a disk has at most `retain_blocks` + 32 blocks.
 At 18 blocks a second those 32 last under 2 s, and a far node needs 2.5 s to link. So [it got gaps](bugs/v05-fast-chain-outruns-catch-up.md), and yet [disks had 162 files](bugs/files-outlast-their-pruning.md).
 The returning node's own watermark made it worse: it counted headers, and so gave up on heights while its disk was nearly empty.

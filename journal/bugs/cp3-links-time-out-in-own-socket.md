@@ -23,5 +23,5 @@ A peer that feigns the bit gets fewer repeats, and keeps a silent link for 4 s. 
 
 **Cost.** A node that dies while it is behind keeps its neighbours' places for 4 s. On a lossy link it repairs more slowly.
 
-**Still open.** A node with too little CPU to make up its absence before the window moves on still gets gaps. The test's node does, so `it_gets_the_blocks_of_its_pause_too` is expected to fail: simulated, it has 71 to 96 gaps on 0.01 cores, and none on 0.015. We have not shown that its CPU forces them.
+**Still open.** Such a node still catches up slowly. Until [blocks were kept by time](../retention-by-time.md), that cost gaps: the node of `it_gets_the_blocks_of_its_pause_too` had 71 to 96 on 0.01 cores, simulated, and now gets every block. The following figures are from before that.
 On real processes, on a machine that was busy with other work, the node lost no link and had 8 gaps, beside 43 and 50 loops. Beside 50 it had lost 67 links before, and had 134 gaps.

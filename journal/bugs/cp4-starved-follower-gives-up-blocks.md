@@ -15,4 +15,4 @@ Still untried: leaving out the oldest blocks, which such a node cannot finish be
 
 A tester then ran both builds alternately, four times each. After a wipe the gaps fell from 66 to 85, to 35 to 40. With the disk kept, one run had 12 gaps where the earlier build had none, which is a lead.
 
-**Test.** `a_starved_node_that_lost_its_disk_gets_every_new_block_of_a_fast_chain` in `crates/rhizome-lab/tests/simulator/crowding.rs`, which lost six blocks. `it_gets_the_newest_64_of_the_earlier_blocks_too` is expected to fail. Simulated, the node lacks 34 to 38 of those on 0.06 cores, at most one on 0.08, and none on 0.1.
+**Test.** `a_starved_node_that_lost_its_disk_gets_every_new_block_of_a_fast_chain` in `crates/rhizome-lab/tests/simulator/crowding.rs`, which lost six blocks. In `it_gets_the_newest_64_of_the_earlier_blocks_too` the node lacked 34 to 38 of those on 0.06 cores, simulated. Since [blocks are kept by time](../retention-by-time.md) it gets them all, late. That was not tried on real processes.

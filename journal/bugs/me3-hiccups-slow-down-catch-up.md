@@ -29,5 +29,5 @@ On real processes, on a machine whose cores were full, its faults with blocks of
 **Still open.** A node with hiccups still counts as starved, and catches up more slowly for it. A holder forgets the request that made it read a block from its disk, so that block waits for a repeat, which such a node puts off by 200 ms.
 Simulated, a node that is stopped for half of the time had 17 gaps with blocks of 400 kB in that build, and 88 before.
 
-A far node that is not starved still gets its 82 gaps, so `a_far_node_catches_up_with_a_fast_chain_that_takes_a_quarter_of_its_line` is expected to fail. With the fix at all nodes it had none.
+A far node that is not starved had its 82 gaps until [blocks were kept by time](../retention-by-time.md). `a_far_node_catches_up_with_a_fast_chain_that_takes_a_quarter_of_its_line` now passes. With the fix above at all nodes it had none either.
 But then the watermark in `the_slowest_witness_is_heard_while_a_fast_chain_goes_on` still waited at the end of the run. We did not trace that, and a starved node may meet it.

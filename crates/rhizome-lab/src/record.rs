@@ -28,7 +28,14 @@ pub struct Record {
 pub enum Fact {
     // The setting.
     /// What kind of run this is. Without `payloads`, pieces carry no bytes that could be wrong.
-    Run { setting: Setting, payloads: bool, retain_blocks: usize, bound_ms: Option<f64> },
+    Run {
+        setting: Setting,
+        payloads: bool,
+        retain_blocks: usize,
+        #[serde(default)]
+        retain_seconds: u32,
+        bound_ms: Option<f64>,
+    },
     /// The p99 of all owed deliveries should be at most this, inside the envelope or not.
     Aimed { p99_ms: f64 },
     /// The p99 of the owed votes' time beyond their one-way delay should be at most this.

@@ -103,6 +103,7 @@ impl Net {
                 uplink_mbit: Some(300),
                 downlink_mbit: Some(300),
                 retain_blocks: 8,
+                retain_seconds: None,
                 publish_quorum: Some(1),
                 publish_copies: 0,
                 tuning: Tuning::default(),

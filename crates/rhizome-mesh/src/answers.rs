@@ -18,7 +18,7 @@ use rhizome_wire::wire::{Feedback, Frame, Name, Names, NamesRequest, Phase, Post
 use crate::limits::Limits;
 use crate::table::{Entry, Role, Table};
 
-/// Sends a neighbour the headers that are listed or linger for these heights.
+/// Sends a neighbour the headers that are listed for these heights.
 pub fn headers<B: Backend>(
     now: Time,
     to: Sender,
@@ -27,13 +27,11 @@ pub fn headers<B: Backend>(
     uplink: &mut Uplink,
 ) {
     for &height in heights {
-        let entry = table.listed(height);
-        let lingering = table.lingering_at(height).map(|block| &block.header);
-        if let Some(header) = entry.map(|entry| &entry.header).or(lingering)
+        if let Some(entry) = table.listed(height)
             && uplink.allow_header(now, to.slot)
         {
-            let age = entry.and_then(|entry| entry.block(transfers)?.announced_age(now));
-            uplink.queue_control(to.id, &Frame::Header { age, header: header.as_bytes() });
+            let age = entry.block(transfers).and_then(|block| block.announced_age(now));
+            uplink.queue_control(to.id, &Frame::Header { age, header: entry.header.as_bytes() });
         }
     }
 }
@@ -138,10 +136,8 @@ pub fn feedback<'a, B: Backend>(
     around: &Neighbourhood,
     uplink: &mut Uplink,
 ) -> Option<&'a SignedHeader> {
-    let (header, role, is_held) = match table.listed(feedback.height) {
-        Some(entry) => (&entry.header, entry.role, entry.is_held()),
-        None => (&table.lingering_at(feedback.height)?.header, Role::Unlisted, true),
-    };
+    let entry = table.listed(feedback.height)?;
+    let (header, role, is_held) = (&entry.header, entry.role, entry.is_held());
     let geometry = header.fields().geometry;
     if header.tag() != feedback.tag {
         // The neighbour has another header for this height. Send it this node's, so that it has

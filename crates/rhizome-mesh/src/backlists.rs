@@ -6,11 +6,12 @@
 //!
 //! Invariant: a backlist is a hint like an inventory, and plays no part in being synced.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use rand::{Rng, RngExt};
+use rand::Rng;
+use rand::seq::IteratorRandom;
 use rhizome_link::Time;
 use rhizome_multicast::neighbours::Neighbours;
 use rhizome_multicast::slot::{Slot, Slots};
@@ -26,6 +27,9 @@ const MAX_LISTED: usize = 16_384;
 /// The most pages whose ranges are remembered of one neighbour: several rounds of the longest backlist.
 const MAX_PAGES: usize = 512;
 
+/// Headers are asked for from among so many of the oldest, since neighbours prune those first.
+const DRAWN_FROM: usize = 8 * MAX_ASKED;
+
 /// What one neighbour's pages have said.
 #[derive(Default)]
 struct Pages {
@@ -34,7 +38,7 @@ struct Pages {
     /// The ranges of the latest pages.
     ranges: VecDeque<RangeInclusive<Height>>,
     /// The heights whose headers have not been asked for since their page came.
-    to_ask: Vec<Height>,
+    to_ask: BTreeSet<Height>,
 }
 
 #[derive(Default)]
@@ -74,11 +78,13 @@ impl Backlists {
         let (Some(pages), Backlist { range, heights }) = (self.heard.get_mut(slot), page) else {
             return;
         };
-        pages.to_ask.retain(|height| !range.contains(height));
+        pages.to_ask.extract_if(range.clone(), |_| true).for_each(drop);
         pages
             .to_ask
             .extend(heights.iter().map(|&(height, _)| height).filter(|&height| lacks(height)));
-        pages.to_ask.truncate(MAX_LISTED);
+        while pages.to_ask.len() > MAX_LISTED {
+            pages.to_ask.pop_first();
+        }
         let from = pages.heights.partition_point(|(height, _)| height > range.end());
         let to = pages.heights.partition_point(|(height, _)| height >= range.start());
         pages.heights.splice(from..to, heights);
@@ -93,7 +99,7 @@ impl Backlists {
     }
 
     /// The heights that a neighbour's pages list, highest first.
-    pub fn heights(&self, slot: Slot) -> impl Iterator<Item = Height> + Clone {
+    pub fn heights(&self, slot: Slot) -> impl DoubleEndedIterator<Item = Height> + Clone {
         let heights = self.heard.get(slot).map_or(&[][..], |pages| &pages.heights);
         heights.iter().map(|&(height, _)| height)
     }
@@ -129,17 +135,24 @@ impl Backlists {
         neighbours.iter().for_each(|(_, neighbour)| uplink.queue_control(neighbour.id, &frame));
     }
 
-    /// Draws a few heights whose headers to ask a neighbour for, so that neighbours share the work.
+    /// Draws a few heights `above` one, whose headers to ask a neighbour for, so that neighbours share the work.
     /// Those that the node no longer `wants`, and those that do not come, wait for their next page.
     pub fn poll_request(
         &mut self,
         slot: Slot,
-        wants: impl Fn(Height) -> bool,
+        (above, wants): (Height, impl Fn(Height) -> bool),
         rng: &mut impl Rng,
     ) -> Vec<Height> {
         let Some(Pages { to_ask, .. }) = self.heard.get_mut(slot) else { return Vec::new() };
-        let draw =
-            || (!to_ask.is_empty()).then(|| to_ask.swap_remove(rng.random_range(0..to_ask.len())));
-        std::iter::from_fn(draw).filter(|&height| wants(height)).take(MAX_ASKED).collect()
+        let (mut oldest, mut spent) = (Vec::new(), Vec::new());
+        for &height in to_ask.range(above.plus(1)..) {
+            if wants(height) { &mut oldest } else { &mut spent }.push(height);
+            if oldest.len() == DRAWN_FROM {
+                break;
+            }
+        }
+        let drawn = oldest.into_iter().sample(rng, MAX_ASKED);
+        spent.iter().chain(&drawn).for_each(|height| _ = to_ask.remove(height));
+        drawn
     }
 }

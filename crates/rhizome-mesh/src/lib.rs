@@ -62,7 +62,7 @@ pub use rhizome_link::{Offer, PeerId, Time};
 pub use rhizome_multicast::allowance::Allowance;
 pub use rhizome_multicast::backend;
 pub use rhizome_multicast::backend::{Backend, Ristretto};
-pub use rhizome_multicast::config::{Config, ConfigError, Tuning};
+pub use rhizome_multicast::config::{Config, ConfigError, Tuning, default_retain_seconds};
 pub use rhizome_multicast::conflicts::{Conflict, Conflicts, EVIDENCE_PER_PRODUCER};
 pub use rhizome_multicast::event::{
     Beginning, Block, CutOff, Event, Fetched, MAX_EPOCH_LEN, Message, NoBlock, Origin, Rates,

@@ -20,7 +20,7 @@ const MAX_LOADS: usize = 4;
 /// How many blocks may be read for one neighbour in a second. Small ones count [in part](WHOLE_BLOCK), or a
 /// node with few neighbours could not catch up with a fast chain.
 const LOADS_PER_SECOND: u32 = 8;
-/// Each pruned block allows every neighbour this many more reads, so that catch-up outruns any chain.
+/// Each block that leaves the window allows every neighbour this many more reads, so that catch-up outruns any chain.
 const LOADS_PER_PRUNING: usize = 2;
 /// The most requests that wait for one neighbour. An honest one fetches fewer blocks at once.
 const MAX_WAITING: usize = 128;
@@ -62,8 +62,8 @@ impl Loads {
         }
     }
 
-    /// The next requested block for which the disk should be asked now, and for whom.
-    pub fn poll_begun(&mut self, now: Time) -> Option<(BlockName, Slot)> {
+    /// The next requested block for which the disk should be asked now.
+    pub fn poll_begun(&mut self, now: Time) -> Option<BlockName> {
         let later = self.expiring_to.plus(1);
         let firsts = Vec::from_iter(self.waiting.values().filter_map(|waiting| {
             let first = waiting.iter().min_by_key(|request| request.name.height.min(later))?;
@@ -71,7 +71,7 @@ impl Loads {
         }));
         (firsts.into_iter())
             .find(|&(name, generations, asker)| self.begin(now, name, generations, asker))
-            .map(|(name, _, asker)| (name, asker.slot))
+            .map(|(name, ..)| name)
     }
 
     pub fn handle_upkeep(&mut self, now: Time, table: &Table) {
@@ -82,8 +82,8 @@ impl Loads {
         self.expiring_to = retention::pruned_within(table, MAX_NOTICE).unwrap_or(Height::ZERO);
     }
 
-    /// The floor has passed a block of so many `generations`.
-    pub fn handle_pruned(&mut self, generations: usize) {
+    /// A block of so many `generations` has left the window.
+    pub fn handle_left_window(&mut self, generations: usize) {
         for (_, budget) in self.budgets.iter_mut() {
             (0..LOADS_PER_PRUNING * generations.min(WHOLE_BLOCK)).for_each(|_| budget.give_back());
         }

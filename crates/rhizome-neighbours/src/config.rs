@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rhizome_codec::Format;
 use rhizome_link::{Offer, PeerId};
@@ -20,8 +21,17 @@ pub const EARLY_BLOCKS: usize = 64;
 /// The most blocks that are kept below the newest [`Config::retain_blocks`], while those are still
 /// spreading, or a node that is catching up has yet to get them.
 pub const SPREADING_BLOCKS: usize = 32;
+/// A window of fewer blocks is chosen to save disk, and not to serve catch-up.
+pub const SMALL_WINDOW: usize = 64;
+/// No block is kept for its youth once the node has so many. That bounds memory, however small the blocks are.
+pub const MOST_YOUNG_BLOCKS: usize = 8192;
 /// The places for blocks that came by hash. The only block of a height that has a header takes none.
 pub const RIVAL_PLACES: usize = 32;
+
+/// The default of [`Config::retain_seconds`]: an absence of a minute, and the minute that catching up may take.
+pub fn default_retain_seconds(retain_blocks: usize) -> u32 {
+    if retain_blocks < SMALL_WINDOW { 0 } else { 120 }
+}
 
 /// How many blocks that are not entered each producer may have, whatever the others do. The shares make
 /// two windows and the early places, so that one window counts before they are used up.
@@ -44,6 +54,9 @@ pub struct Config {
     pub downlink_mbit: Option<u32>,
     /// How many of the newest blocks it keeps, and fetches if it missed them.
     pub retain_blocks: usize,
+    /// It keeps and fetches older blocks too until they are this old, within the bytes of
+    /// [its usual blocks](Self::usual_blocks_kept). By default 120, or 0 if `retain_blocks` is under 64.
+    pub retain_seconds: Option<u32>,
     /// How many neighbours must have told it their heights before it is synced.
     /// By default three, or half of fewer sources, under the roster and the pins in force.
     pub publish_quorum: Option<usize>,
@@ -132,12 +145,24 @@ impl Default for Tuning {
 }
 
 impl Config {
-    /// The most blocks that a node keeps while its host keeps up with the chain.
+    /// [`retain_seconds`](Self::retain_seconds), or its default.
+    pub fn retain_for(&self) -> Duration {
+        let default = default_retain_seconds(self.retain_blocks);
+        Duration::from_secs(self.retain_seconds.unwrap_or(default).into())
+    }
+
+    /// The most blocks that are kept for their youth. They take no bytes beyond the usual blocks'.
+    pub fn most_young_blocks(&self) -> usize {
+        if self.retain_for().is_zero() { 0 } else { MOST_YOUNG_BLOCKS }
+    }
+
+    /// The most blocks of the largest size that a node keeps while its host keeps up with the chain.
     pub fn usual_blocks_kept(&self) -> usize {
         self.retain_blocks + SPREADING_BLOCKS
     }
 
-    /// Beyond this many files, a block waits for the prunings that are under way. Several producers' blocks come early too.
+    /// Beyond the bytes of this many of the largest blocks, a block waits for the prunings that are under way.
+    /// Several producers' blocks come early too.
     pub fn places_for_files(&self) -> usize {
         self.usual_blocks_kept() + if self.roster.producers().len() > 1 { EARLY_BLOCKS } else { 0 }
     }

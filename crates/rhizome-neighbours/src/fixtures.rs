@@ -45,6 +45,7 @@ pub fn config_among(me: PeerId, count: u8) -> Config {
         uplink_mbit: Some(300),
         downlink_mbit: Some(300),
         retain_blocks: 8,
+        retain_seconds: None,
         publish_quorum: Some(2),
         publish_copies: 2,
         tuning: Tuning::default(),

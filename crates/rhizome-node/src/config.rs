@@ -61,6 +61,8 @@ pub struct Settings {
     pub downlink_mbit: Option<u32>,
     /// See [`Config::retain_blocks`]. By default 128.
     pub retain_blocks: Option<usize>,
+    /// See [`Config::retain_seconds`].
+    pub retain_seconds: Option<u32>,
     /// See [`Config::publish_quorum`]. By default 3, or half of fewer possible neighbours.
     pub publish_quorum: Option<usize>,
     /// See [`Config::publish_copies`]. By default 2.
@@ -119,6 +121,9 @@ pub struct Config {
     /// How many of the highest blocks are kept for clients and for neighbours that catch up. Among
     /// several producers, those above the position and those that are still spreading come on top.
     pub retain_blocks: usize,
+    /// Older blocks are kept too until they are this old, within the bytes of `retain_blocks` + 32 blocks of
+    /// the largest size or of 8 MiB. By default 120, or 0 if `retain_blocks` is under 64.
+    pub retain_seconds: Option<u32>,
     /// How many neighbours must have told a producer their newest height before it signs anything.
     /// By default 3, or half of fewer possible neighbours, under the roster and the pins in force.
     pub publish_quorum: Option<usize>,
@@ -204,6 +209,7 @@ impl Settings {
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
             retain_blocks: self.retain_blocks.unwrap_or(default.retain_blocks),
+            retain_seconds: self.retain_seconds,
             publish_quorum: self.publish_quorum,
             publish_copies: self.publish_copies.unwrap_or(default.publish_copies),
             insists_on_copies: self.publish_copies.is_some(),
@@ -324,6 +330,7 @@ impl Config {
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
             retain_blocks: self.retain_blocks,
+            retain_seconds: self.retain_seconds,
             publish_quorum: self.publish_quorum,
             publish_copies: self.publish_copies,
             workers: Some(self.workers),
@@ -368,6 +375,7 @@ impl Config {
             uplink_mbit: None,
             downlink_mbit: None,
             retain_blocks: DEFAULT_RETAIN_BLOCKS,
+            retain_seconds: None,
             publish_quorum: None,
             publish_copies: usual.publish_copies,
             insists_on_copies: false,

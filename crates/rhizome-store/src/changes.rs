@@ -62,7 +62,8 @@ impl Changes<'_> {
     /// Lets go of every block up to a height. See [`Ledger::pruning`](super::Ledger::pruning).
     pub fn prune(&mut self, height: u64, last_block: u64) {
         let ledger = self.staged.ledger();
-        let with_files = ledger.heights().chain(ledger.unfinished().map(|header| header.height));
+        let delivered = ledger.heights().take_while(|&other| other <= height);
+        let with_files = delivered.chain(ledger.unfinished().map(|header| header.height));
         self.released.extend(with_files.filter(|&other| other <= height));
         ledger.pruning(height, last_block).into_iter().for_each(|fact| self.staged.push(fact));
     }

@@ -19,6 +19,9 @@ use crate::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 /// At a block every two seconds, an hour of a relay's log and 40 minutes of a producer's.
 pub const RECORDS_KEPT: u64 = 4096;
 
+/// Each new record costs a look at about this many of those that are older than the history.
+const SWEPT_FOR_A_RECORD: u64 = 256;
+
 /// The most rivals of one height. The mesh bounds those of all heights.
 const MAX_RIVALS: usize = 32;
 
@@ -253,7 +256,8 @@ impl Ledger {
     /// loses the records after it.
     pub fn pruning(&self, height: u64, last_block: u64) -> Vec<Fact> {
         let rivals = self.rivals.keys().map(|name| name.height.0);
-        let delivered = self.heights().chain(rivals).map(|height| (height, height));
+        let passed = self.heights().take_while(|&height| height <= last_block);
+        let delivered = passed.chain(rivals).map(|height| (height, height));
         let told: BTreeSet<_> = delivered.chain(self.early_gaps.keys().copied()).collect();
         let (mut facts, mut passed) = (Vec::new(), self.floor());
         for (from, to) in told.into_iter().take_while(|&(from, _)| from <= last_block) {
@@ -289,7 +293,12 @@ impl Ledger {
     /// Takes in a record that has become durable.
     pub fn push(&mut self, record: Record) {
         self.insert(record);
-        self.forget_old();
+        // A fast chain keeps thousands of old records in force, and going through them for each new one would slow it.
+        let old = self.records.len().saturating_sub(self.history as usize) as u64;
+        let is_due = self.last().index.is_multiple_of(1 + old / SWEPT_FOR_A_RECORD);
+        if is_due || self.records.len() > self.most_records() {
+            self.forget_old();
+        }
     }
 
     fn chained(&self, record: Record) -> Record {
@@ -352,12 +361,14 @@ impl Ledger {
             self.retired.clear();
         }
         // Nothing at or below the floor is signed again, so such a signature need not be remembered.
-        self.delivered.retain(|&height, _| height > record.floor);
+        self.delivered.extract_if(..=record.floor, |_, _| true).for_each(drop);
         self.early_gaps.retain(|&(_, to), _| to > record.floor);
         self.promoted.retain(|&height, _| height > record.floor);
         self.signed.retain(|&height, _| height > record.floor);
         for names in [&mut self.rivals, &mut self.inherited, &mut self.confirmed] {
-            names.retain(|name, _| name.height > Height(record.floor));
+            while names.first_key_value().is_some_and(|(name, _)| name.height.0 <= record.floor) {
+                names.pop_first();
+            }
         }
         self.conflicts.prune(Height(record.floor));
         self.records.insert(record.index, record);

@@ -45,6 +45,9 @@ pub struct TransportConfig {
     pub downlink_mbit: Option<u32>,
     /// How many of the highest blocks the host keeps, and are fetched unasked if they were missed.
     pub retain_blocks: usize,
+    /// Older blocks are kept and fetched too until they are this old, within the bytes of `retain_blocks` + 32
+    /// blocks of the largest size or of 8 MiB. By default 120, or 0 if `retain_blocks` is under 64.
+    pub retain_seconds: Option<u32>,
     /// How many neighbours must have listed their heights before it is ready. By default three, or
     /// half of those that it can have. It never waits for more than it can have.
     pub publish_quorum: Option<usize>,
@@ -97,6 +100,7 @@ impl TransportConfig {
             uplink_mbit: None,
             downlink_mbit: None,
             retain_blocks: DEFAULT_RETAIN_BLOCKS,
+            retain_seconds: None,
             publish_quorum: None,
             publish_copies: DEFAULT_PUBLISH_COPIES,
             workers: None,
@@ -115,6 +119,7 @@ impl TransportConfig {
             ("uplink_mbit", self.uplink_mbit.unwrap_or(1) as usize, 1..=100_000),
             ("downlink_mbit", self.downlink_mbit.unwrap_or(1) as usize, 1..=100_000),
             ("retain_blocks", self.retain_blocks, 1..=4096),
+            ("retain_seconds", self.retain_seconds.unwrap_or(0) as usize, 0..=86_400),
             ("publish_quorum", self.publish_quorum.unwrap_or(0), 0..=8),
             ("publish_copies", self.publish_copies, 0..=8),
             ("workers", self.worker_count(), 1..=64),
@@ -135,6 +140,7 @@ impl TransportConfig {
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
             retain_blocks: self.retain_blocks,
+            retain_seconds: self.retain_seconds,
             publish_quorum: self.publish_quorum,
             publish_copies: self.publish_copies,
             tuning: self.tuning,

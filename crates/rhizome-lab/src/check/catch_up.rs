@@ -112,6 +112,8 @@ impl Check<'_> {
         let mut passed =
             passed.filter(|&height| history.retention.counts(height, last_minute.start));
         let passed = passed.nth(history.retain_blocks - 1).filter(|_| node.runs(&last_minute));
+        // But it waits for a block for as long as that is young.
+        let young_from = read.saturating_sub(u64::from(history.retain_seconds) * SECOND);
         let (height, _) = self.blocks.iter().find(|&&(height, call)| {
             let was_in_reach = || {
                 call.at <= last_minute.start
@@ -120,7 +122,7 @@ impl Check<'_> {
             };
             has(height).is_none()
                 && node.gap(height, disk).is_none()
-                && if Some(height) <= gone.max(passed) {
+                && if Some(height) <= gone.max(passed.filter(|_| call.at <= young_from)) {
                     !self.may_be_excluded(height, call)
                 } else {
                     was_in_reach()

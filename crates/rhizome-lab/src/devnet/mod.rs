@@ -106,6 +106,7 @@ impl<'a> Devnet<'a> {
             node.settings.uplink_mbit = planned.told.map(|caps| caps.uplink_mbit);
             node.settings.downlink_mbit = planned.told.map(|caps| caps.downlink_mbit);
             node.settings.retain_blocks = Some(plan.retain_blocks);
+            node.settings.retain_seconds = Some(plan.retain_seconds);
         }
         for (node, planned) in plan.nodes.iter().enumerate() {
             planned.upstreams.iter().for_each(|&upstream| layout.pin(node, upstream as usize));

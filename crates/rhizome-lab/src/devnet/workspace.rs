@@ -4,6 +4,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use super::DevnetError;
 use crate::plan::Plan;
@@ -24,10 +25,15 @@ impl Workspace {
             std::io::Error::other(format!("cannot use {}: {error}", parent.display()))
         };
         let space = rustix::fs::statvfs(parent).map_err(|error| named(error.into()))?;
-        let kept =
-            plan.blocks.iter().rev().take(plan.retain_blocks + 1).map(|block| block.size as u64);
+        let end = plan.blocks.last().map_or(Duration::ZERO, |block| block.at);
+        let young_from = end.saturating_sub(Duration::from_secs(plan.retain_seconds.into()));
+        let sizes = plan.blocks.iter().rev().map(|block| block.size as u64);
+        let young = plan.blocks.iter().filter(|block| block.at > young_from).count();
+        let young =
+            sizes.clone().take(young).sum::<u64>().min((plan.retain_blocks as u64 + 32) << 23);
+        let kept = sizes.take(plan.retain_blocks + 1).sum::<u64>().max(young);
         // Manifests and the file system's own records add a few percent.
-        let needed_mib = (kept.sum::<u64>() * plan.nodes.len() as u64 * 11 / 10) >> 20;
+        let needed_mib = (kept * plan.nodes.len() as u64 * 11 / 10) >> 20;
         let free_mib = (space.f_bavail * space.f_frsize) >> 20;
         if needed_mib > free_mib {
             return Err(DevnetError::NoRoom { directory: parent.into(), needed_mib, free_mib });

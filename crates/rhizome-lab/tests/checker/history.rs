@@ -28,6 +28,7 @@ impl Run {
             setting: Setting::Simulated,
             payloads: true,
             retain_blocks: 128,
+            retain_seconds: 0,
             bound_ms: None,
         };
         let mut run = Self { records: Vec::new() }

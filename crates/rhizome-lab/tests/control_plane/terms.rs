@@ -575,9 +575,18 @@ fn a_standby_that_signs_nothing_costs_a_node_with_a_long_window_no_denial() {
 
 #[test]
 fn a_follower_crosses_the_last_turns_of_a_producer_that_died_before_it_retired() {
+    follow_past_the_last_turns(|net| net);
+}
+
+#[test]
+fn so_it_does_although_its_pin_keeps_young_blocks() {
+    follow_past_the_last_turns(Net::keeping_young_blocks);
+}
+
+fn follow_past_the_last_turns(set_up: fn(Net) -> Net) {
     let mut all = members(7, 2);
     all[1].last_height = Some(60);
-    let mut net = Net::new(8, roster(all, TURNS));
+    let mut net = set_up(Net::new(8, roster(all, TURNS)));
     net.nodes[7].config.pins.push(pin(6));
     net.nodes[6].config.pins.push(pin(7));
     net.start_all();

@@ -12,7 +12,10 @@ const TOLD: [usize; 6] = [0, 2, 3, 4, 5, 6];
 
 /// Of two producers, the second stops at height 20. Node 7 has no host.
 fn with_one_keeper_left() -> Net {
-    let mut net = Net::new(8, roster(members(8, 2), TURNS));
+    one_keeper_stops(Net::new(8, roster(members(8, 2), TURNS)))
+}
+
+fn one_keeper_stops(mut net: Net) -> Net {
     net.start_all();
     net.tell(0..7, 0);
     chain(&mut net, 1..=20, 100, &range(0..7));
@@ -36,6 +39,19 @@ fn a_relay_without_a_host_follows_the_witnesses_for_many_windows_and_across_rest
         assert_eq!(net.mesh(7).status().position, Some(Height(20)));
         net.start(7);
     }
+}
+
+#[test]
+fn so_it_does_while_they_keep_young_blocks() {
+    let mut net =
+        one_keeper_stops(Net::new(8, roster(members(8, 2), TURNS)).keeping_young_blocks());
+    for last in [821, 1621] {
+        without_the_second(&mut net, last - 799..=last, &TOLD);
+        assert!(has_the_newest(&mut net, 7, last), "at {last}");
+        net.start(7);
+    }
+    net.run(130_000);
+    assert!(net.nodes[7].disk.blocks.len() <= 192 && net.is_ready(7));
 }
 
 #[test]
@@ -85,7 +101,11 @@ fn a_producer_does_not_erase_the_follower_whose_only_pin_it_is() {
 /// at a node whose host has leapt over it.
 #[test]
 fn a_block_that_only_half_of_the_witnesses_show_finds_a_place() {
-    let mut net = Net::new(6, staked(6, 2..6).with_positions(Positions::Given));
+    let net = || Net::new(6, staked(6, 2..6).with_positions(Positions::Given));
+    [net(), net().keeping_young_blocks()].into_iter().for_each(leap_over_unentered_blocks);
+}
+
+fn leap_over_unentered_blocks(mut net: Net) {
     net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 64);
     net.nodes[4].config.retain_blocks = 8;
     net.start_all();

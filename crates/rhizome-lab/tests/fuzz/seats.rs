@@ -67,6 +67,7 @@ impl Star {
             uplink_mbit: Some(300),
             downlink_mbit: Some(300),
             retain_blocks: 128,
+            retain_seconds: None,
             publish_quorum: Some(0),
             publish_copies: 0,
             tuning: Default::default(),

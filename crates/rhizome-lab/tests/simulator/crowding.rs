@@ -1,6 +1,6 @@
 //! When all are slow, nobody is to blame. See `journal/blame.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rhizome_lab::check;
 use rhizome_lab::record::Fact;
@@ -72,11 +72,9 @@ fn a_starved_node_that_was_paused_gets_every_new_block_of_a_fast_chain() {
     assert_held(&paused, &play(&paused, Arithmetic::Hollow, 1), &["arrives"]);
 }
 
-/// Open: see `journal/bugs/cp3-links-time-out-in-own-socket.md`.
 #[test]
-#[should_panic(expected = "blocks of the pause became gaps")]
 fn it_gets_the_blocks_of_its_pause_too() {
-    assert_eq!(gaps_from(1, &starved_node_is_paused()), 0, "blocks of the pause became gaps");
+    assert_eq!(lost_from(1, &starved_node_is_paused()), 0, "blocks of the pause became gaps");
 }
 
 /// The node starts empty after 150 blocks.
@@ -101,11 +99,9 @@ fn a_starved_node_that_lost_its_disk_gets_every_new_block_of_a_fast_chain() {
     assert_held(&wiped, &play(&wiped, Arithmetic::Hollow, 1), &["arrives"]);
 }
 
-/// Open: see `journal/bugs/cp4-starved-follower-gives-up-blocks.md`.
 #[test]
-#[should_panic(expected = "some of the newest 64 became gaps")]
 fn it_gets_the_newest_64_of_the_earlier_blocks_too() {
-    assert_eq!(gaps_from(87, &starved_node_is_wiped()), 0, "some of the newest 64 became gaps");
+    assert_eq!(lost_from(87, &starved_node_is_wiped()), 0, "some of the newest 64 became gaps");
 }
 
 /// Node 5 restarts on this `disk` after 18 blocks of 8 MiB. Soon after, it asks by hash for both blocks of a disputed height.
@@ -136,15 +132,20 @@ fn a_starved_node_fetches_by_hash_in_time_while_it_catches_up() {
     assert_eq!(verdict, Some(Verdict::Held), "the fetch waited behind catch-up");
 }
 
-/// How many heights from `first` on the last node reports as gaps.
-fn gaps_from(first: u64, scenario: &Scenario) -> usize {
-    let gaps = |fact| match fact {
-        Fact::Gap { node, from, to } if node as usize == scenario.nodes - 1 => {
-            (from.max(first)..=to).count()
+/// How many heights from `first` on the last node has not delivered on its last disk by the end of the run.
+fn lost_from(first: u64, scenario: &Scenario) -> usize {
+    let (last, mut lacked) =
+        (scenario.nodes as u32 - 1, BTreeSet::from_iter(first..=scenario.blocks as u64));
+    for record in play(scenario, Arithmetic::Hollow, 1).records {
+        match record.fact {
+            Fact::Started { node, .. } if node == last => {
+                lacked.extend(first..=scenario.blocks as u64)
+            }
+            Fact::Delivered { node, height, .. } if node == last => drop(lacked.remove(&height)),
+            _ => {}
         }
-        _ => 0,
-    };
-    play(scenario, Arithmetic::Hollow, 1).records.into_iter().map(|record| gaps(record.fact)).sum()
+    }
+    lacked.len()
 }
 
 /// Node 3 loses its disk after 135 blocks of a chain that has ten a second. Every link takes 105 ms each way.
@@ -176,14 +177,12 @@ fn hiccups_from(first_s: f64) -> impl Iterator<Item = Fault> {
 fn a_far_node_that_is_stopped_for_a_fifth_of_the_time_catches_up_with_a_fast_chain() {
     let mut wiped = far_node_is_wiped(400_000);
     wiped.faults.extend(hiccups_from(14.2));
-    assert_eq!(gaps_from(1, &wiped), 0, "blocks were pruned while they gave way");
+    assert_eq!(lost_from(1, &wiped), 0, "blocks were pruned while they gave way");
 }
 
-/// Open: see `journal/bugs/me3-hiccups-slow-down-catch-up.md`.
 #[test]
-#[should_panic(expected = "blocks were pruned while they gave way")]
 fn a_far_node_catches_up_with_a_fast_chain_that_takes_a_quarter_of_its_line() {
-    let gaps = gaps_from(1, &far_node_is_wiped(1_000_000));
+    let gaps = lost_from(1, &far_node_is_wiped(1_000_000));
     assert_eq!(gaps, 0, "blocks were pruned while they gave way");
 }
 

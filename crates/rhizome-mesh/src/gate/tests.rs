@@ -145,7 +145,8 @@ impl Node {
     }
 
     fn is_left_behind(&self, height: u64) -> bool {
-        retention::is_left_behind(&self.table, Height(height), self.gate.put_off())
+        let inventories = Inventories::new(Time::ZERO, &config(ME));
+        retention::is_left_behind((&self.table, &inventories), Height(height), self.gate.put_off())
     }
 
     fn publish(&mut self, height: u64) {

@@ -38,7 +38,9 @@ impl<B: Backend> Mesh<B> {
                     tracing::warn!(from, to, "the watermark has passed these heights undelivered");
                     self.multicast.out.counters.misses += 1;
                 }
-                table::Change::Pruned(generations) => self.loads.handle_pruned(generations),
+                table::Change::LeftWindow(generations) => {
+                    self.loads.handle_left_window(generations)
+                }
                 table::Change::Live(id, born) => self.go_live(now, id, born),
                 table::Change::Closed(id) => self.producer.handle_closed(id),
                 table::Change::Conflict(first, second) => self.handle_rival_header(&first, &second),
@@ -243,14 +245,11 @@ impl<B: Backend> Mesh<B> {
 
     /// Reads the blocks that neighbours have requested, as far as their turns have come.
     fn begin_loads(&mut self, now: Time) {
-        while let Some((name, asker)) = self.loads.poll_begun(now) {
+        while let Some(name) = self.loads.poll_begun(now) {
             if name.height > self.table.floor() {
                 self.multicast.out.events.push_back(Event::Load { name });
-                continue;
-            }
-            self.loads.end(name);
-            if let Some(block) = self.table.lingering_at(name.height).cloned() {
-                self.table.load(now, block, Some(asker), &mut self.multicast);
+            } else {
+                self.loads.end(name);
             }
         }
     }
@@ -328,13 +327,11 @@ impl<B: Backend> Mesh<B> {
         let is_sought = self.searches.handle_loaded(now, name, delivered) || is_new;
         let is_held = self.table.check_held(now, name, stored.as_ref(), &mut self.multicast);
         let is_resent = self.producer.handle_loaded(name);
-        let is_to_linger = self.table.lingering.handle_loaded(now, name, stored.as_ref());
         match stored {
             Some(block) if is_held && is_resent => {
                 self.open_own(now, block.header.clone(), block.bytes());
                 self.handle_saved(now, name.height, true);
             }
-            Some(_) if is_to_linger && is_held && asker.is_none() && !is_sought => {}
             // A wanted block that the host has after all goes through `Event::Complete`, and is held.
             Some(block) if is_held || is_sought || self.table.wants(&block.header) => {
                 self.table.load(now, block, asker, &mut self.multicast)
@@ -360,8 +357,6 @@ impl<B: Backend> Mesh<B> {
         let Mesh { table, multicast, .. } = self;
         table.expire(now, |name| self.searches.needs_transfer(now, name), multicast);
         table.trim(now, &self.inventories, multicast);
-        let to_linger = table.review_lingering(now, &self.inventories);
-        multicast.out.events.extend(to_linger.into_iter().map(|name| Event::Load { name }));
         self.loads.handle_upkeep(now, table);
         self.begin_loads(now);
         self.follow_table(now);
@@ -376,6 +371,11 @@ impl<B: Backend> Mesh<B> {
     #[doc(hidden)]
     pub fn visits(&self) -> u64 {
         self.table.visits.get()
+    }
+
+    /// Beyond this many files, a block should wait for the prunings that are under way.
+    pub fn places_for_files(&self) -> usize {
+        self.table.places_for_files(self.multicast.config.places_for_files())
     }
 
     /// Whether this height has left the window, so that no block is ever taken for it again.

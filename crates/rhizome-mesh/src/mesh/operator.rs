@@ -173,7 +173,7 @@ impl<B: Backend> Mesh<B> {
             }
         }
         let me = self.multicast.config.identity.key();
-        let coming = self.table.newest_first().filter(|entry| {
+        let coming = self.table.working().filter(|entry| {
             !entry.is_delivered
                 && entry.header.fields().producer == me
                 && self.is_coming(now, entry.header.height())
@@ -191,7 +191,7 @@ impl<B: Backend> Mesh<B> {
             newest_known: self.table.newest(),
             position: self.table.position().get(),
             is_crowded: retention::Room::of(&self.table).is_crowded(&self.table),
-            missing: self.table.newest_first().filter(|entry| !entry.is_held()).count(),
+            missing: self.table.working().filter(|entry| !entry.is_held()).count(),
             in_memory: self.multicast.transfers.len(),
             uplink_mbit: in_mbit(self.multicast.around.congestion.uplink_rate()),
             downlink_mbit: self.multicast.around.congestion.downlink_limit().map(in_mbit),

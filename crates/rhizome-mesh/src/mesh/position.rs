@@ -92,7 +92,8 @@ impl<B: Backend> Mesh<B> {
             // Other polls have room only for the heights that "ready" needs.
             self.polls.seek_quorum(now);
         }
-        if self.gate.show_inherited(table) || has_moved || has_more_places {
+        let is_attested = table.attest(self.gate.put_off(), &self.inventories);
+        if self.gate.show_inherited(table) || has_moved || has_more_places || is_attested {
             self.reconsider_headers(now);
         }
     }

@@ -111,7 +111,7 @@ impl<B: Backend> Mesh<B> {
 
     /// Whether other producers are so far beyond a height that neighbours may have forgotten it.
     pub fn is_left_behind(&self, height: Height) -> bool {
-        retention::is_left_behind(&self.table, height, self.gate.put_off())
+        retention::is_left_behind((&self.table, &self.inventories), height, self.gate.put_off())
     }
 
     /// Whether that can be told. Until its host has given the position again, a node may count too few of the blocks
@@ -251,7 +251,7 @@ impl<B: Backend> Mesh<B> {
         self.table.release(height);
         if self.header(height).is_some_and(|header| self.table.is_own(header)) {
             // A lost block counts too, since the client may put it again.
-            let lowest = (self.table.within(Height::ZERO..=Height::MAX))
+            let lowest = (self.table.working())
                 .find(|entry| {
                     !entry.is_released
                         && entry.role == Role::Wanted
@@ -275,14 +275,15 @@ impl<B: Backend> Mesh<B> {
     }
 
     /// The height up to which this node's blocks must be [released](Self::release) for the window to stay within its bound.
-    pub fn overflow(&self) -> Option<Height> {
-        retention::overflow(&self.table)
+    pub fn overflow(&self, now: Time) -> Option<Height> {
+        retention::overflow(&self.table, now)
     }
 
     /// The blocks that this node may have and has not [released](Self::release), highest first, each
-    /// with the time at which it was listed. Cancelled, disowned and lost blocks are left out.
+    /// with the time at which it was listed. Cancelled, disowned and lost blocks are left out, and so are other
+    /// producers' below the window.
     pub fn unreleased(&self) -> impl Iterator<Item = (&SignedHeader, Time)> {
-        let entries = self.table.newest_first().filter(|entry| self.table.needs_guard(entry));
+        let entries = self.table.working().rev().filter(|entry| self.table.needs_guard(entry));
         entries.map(|entry| (&entry.header, entry.listed_at))
     }
 

@@ -14,8 +14,7 @@ use rhizome_multicast::report::NotReady;
 use rhizome_multicast::slot::Sender;
 use rhizome_overlay::Standing;
 use rhizome_wire::names::Height;
-use rhizome_wire::spans;
-use rhizome_wire::wire::{Frame, Inventory, MAX_ASKED, Phase, Poll, Vouchers};
+use rhizome_wire::wire::{Frame, Inventory, MAX_ASKED, MAX_HEIGHTS, Phase, Poll, Vouchers};
 
 use super::Mesh;
 use crate::polls::{Holdings, Word};
@@ -36,7 +35,7 @@ impl<B: Backend> Mesh<B> {
             return Ok(());
         }
         // This node's own vote lists the inherited blocks too.
-        let held = spans::of_heights(self.table.held_heights().into_iter());
+        let held = self.table.held_heights();
         let missing = Vec::from_iter(own.newest(&held).filter(|&height| {
             let inherited = self.table.inherited.first(height);
             inherited
@@ -217,7 +216,7 @@ impl<B: Backend> Mesh<B> {
         let (half, mut heights) =
             (self.table.retain() / 2, self.table.newest_first().map(|entry| entry.height()));
         // Half a window of a fast chain passes before a returning node has heard the witnesses.
-        let lead = half + retention::most_lingering(&self.table);
+        let lead = half + if self.table.keeps_by_time() { MAX_HEIGHTS } else { 0 };
         heights.next().is_some_and(|newest| self.inventories.are_most_ahead(newest, lead))
             || heights.nth(half).is_some_and(|recent| self.is_pruned_by_most(recent))
     }
@@ -295,7 +294,8 @@ impl<B: Backend> Mesh<B> {
         if inventories.synced(now).is_err() {
             return;
         }
-        let is_host_behind = retention::is_host_behind(table);
+        let takes_tail = !table.has_enough_to_fetch(inventories);
+        let waits_for_host = retention::waits_for_host(table);
         for (slot, neighbour) in around.neighbours.sources() {
             let Some(lowest) = inventories.lowest(slot) else { continue };
             let is_news = |&height: &Height| {
@@ -303,7 +303,7 @@ impl<B: Backend> Mesh<B> {
             };
             let listed = inventories.backlists().heights(slot);
             let next = Vec::from_iter(retention::next_early(table, listed).filter(is_news));
-            let heights = if is_host_behind {
+            let heights = if waits_for_host {
                 // Any other header would only wait in the gate.
                 retention::around_host(table, inventories.backlists().heights(slot))
                     .filter(is_news)
@@ -318,7 +318,8 @@ impl<B: Backend> Mesh<B> {
                 let wants = |height| {
                     is_news(&height) && if height < passed { *takes_passed } else { *takes_others }
                 };
-                inventories.backlists().poll_request(slot, wants, rng)
+                let above = if takes_tail { Height::ZERO } else { table.edge() };
+                inventories.backlists().poll_request(slot, (above, wants), rng)
             };
             if !heights.is_empty() {
                 uplink.queue_control(neighbour.id, &Frame::HeaderRequest(heights));

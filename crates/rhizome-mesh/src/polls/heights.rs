@@ -3,6 +3,7 @@
 use rhizome_overlay::{PublicKey, Roster};
 use std::collections::BTreeSet;
 
+use rhizome_multicast::config::MOST_YOUNG_BLOCKS;
 use rhizome_wire::names::Height;
 use rhizome_wire::spans;
 
@@ -13,22 +14,23 @@ use crate::table::{Table, Witnessed};
 impl Polls {
     /// What the node may take on the word of those whom it polls. Most of those have reached [`newest`](Self::newest).
     pub fn witnessed(&self, newest: Height, table: &Table) -> Witnessed {
-        let heights = self.window(|_| Height::ZERO, newest.max(table.position().limit()), table);
+        let held = self.held(|_| Height::ZERO, newest.max(table.position().limit()));
+        // Their tails may have a whole window of heights that are not entered, and "ready" needs the newest of those.
+        let needs_place =
+            |&height: &Height| !table.keeps_by_time() || !table.position().is_entered(height);
+        let open = held.take(MOST_YOUNG_BLOCKS).take_while(|&height| height > table.edge());
+        let heights = open.filter(needs_place).take(table.retain()).collect();
         Witnessed { heights, newest, floor: self.floor(table) }
     }
 
     /// The heights of this node's window that enough pins list, and have not pruned themselves.
     pub fn unpruned(&self, table: &Table) -> BTreeSet<Height> {
-        self.window(|answer| answer.floor.plus(1), table.position().limit(), table)
+        let held = self.held(|answer| answer.floor.plus(1), table.position().limit());
+        held.take(table.retain()).take_while(|&height| height > table.floor()).collect()
     }
 
-    /// A window of the heights up to `highest` that over a third list as held, each from its `lowest` on.
-    fn window(
-        &self,
-        lowest: fn(&Answer) -> Height,
-        highest: Height,
-        table: &Table,
-    ) -> BTreeSet<Height> {
+    /// The heights from `highest` down that over a third list as held, each from its `lowest` on.
+    fn held(&self, lowest: fn(&Answer) -> Height, highest: Height) -> impl Iterator<Item = Height> {
         let read = &self.witnesses;
         let lists = read.answers().map(|(key, answer)| {
             let spans =
@@ -39,9 +41,8 @@ impl Polls {
             read.panel.set.is_over_a_third(holds) || read.panel.can_lead(holds)
         });
         let heights =
-            held.into_iter().flat_map(|span| span.start().0..=span.end().0.min(highest.0));
-        let window = heights.rev().map(Height).take(table.retain());
-        window.take_while(|&height| height > table.floor()).collect()
+            held.into_iter().flat_map(move |span| span.start().0..=span.end().0.min(highest.0));
+        heights.rev().map(Height)
     }
 
     /// The height up to which most of them list no block any more, or 0.

@@ -21,17 +21,18 @@ pub(crate) struct Listing {
 impl Listing {
     pub fn of(table: &Table) -> Listing {
         let held = table.held_heights();
-        let is_held =
-            |entry: &&Entry| held.binary_search_by(|other| entry.height().cmp(other)).is_ok();
+        let is_held = |entry: &&Entry| {
+            let above = held.partition_point(|span| *span.start() > entry.height());
+            held.get(above).is_some_and(|span| span.contains(&entry.height()))
+        };
         let mut entered = table.newest_first().filter(|entry| entry.is_entered).filter(is_held);
         let oldest = entered.nth(READY_WINDOW - 1).map_or(Height::ZERO, Entry::height);
-        let used = table.newest_first().filter(|entry| {
+        let used = table.working().rev().filter(|entry| {
             let was_signed =
                 table.is_own(&entry.header) && (entry.role != Role::Wanted || entry.is_recovered);
             (entry.is_delivered || was_signed) && !is_held(entry)
         });
         let used = spans::of_heights(used.map(Entry::height).chain(table.lowest_pruned()));
-        let held = spans::of_heights(held.into_iter());
         Listing { held, used, oldest }
     }
 }
@@ -87,7 +88,7 @@ impl Holdings<'_> {
         let heights =
             held.iter().flat_map(|span| (span.start().0..=span.end().0).rev().map(Height));
         // No honest answer lists more than a table can have above its newest blocks.
-        heights.take(4 * MAX_HEIGHTS).take_while(|&height| height > self.table.floor()).filter(
+        heights.take(4 * MAX_HEIGHTS).take_while(|&height| height > self.table.edge()).filter(
             move |&height| {
                 let left = &mut left[usize::from(position.is_entered(height))];
                 std::mem::replace(left, left.saturating_sub(1)) > 0

@@ -31,7 +31,9 @@ impl Guard {
 
 impl Table {
     pub fn set_guarding(&mut self, is_on: bool) {
-        self.guard.is_on = is_on;
+        if std::mem::replace(&mut self.guard.is_on, is_on) != is_on {
+            self.wake_all();
+        }
     }
 
     pub fn release(&mut self, height: Height) {
@@ -80,7 +82,7 @@ impl Table {
 
     /// The lowest of this node's own blocks that needs its guard.
     pub(super) fn oldest_guarded(&self) -> Option<Height> {
-        let mut entries = self.within(Height::ZERO..=Height::MAX);
+        let mut entries = self.working();
         let oldest = entries.find(|entry| self.is_own(&entry.header) && self.needs_guard(entry));
         oldest.map(Entry::height)
     }

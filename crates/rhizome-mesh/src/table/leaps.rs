@@ -165,7 +165,9 @@ impl Table {
     fn pending_leaps(&self) -> Vec<Span> {
         let mut earlier = self.newest_first().filter(|entry| entry.counts());
         let room = self.room_of(self.retain + 2 * SURVEY_BLOCKS);
-        let newest = fitting(earlier.clone(), PROBATION_BLOCKS + SURVEY_BLOCKS, room);
+        // No block enters the tail past a leap on probation.
+        let window = self.window().filter(|entry| entry.counts());
+        let newest = fitting(window, PROBATION_BLOCKS + SURVEY_BLOCKS, room);
         let leaps = newest.filter_map(|entry| {
             earlier.next();
             let (height, earlier) = (entry.height(), earlier.clone().map(Entry::height));

@@ -50,8 +50,9 @@ pub(crate) struct Proof {
 
 #[derive(Default)]
 pub(super) struct Skips {
-    /// All that is [skipped](super::Table::skipped), highest first. Whatever may change that empties this.
-    pub all_promised: OnceCell<Vec<Span>>,
+    /// All that is [skipped](super::Table::skipped), highest first, and the part above the tail. Whatever may change
+    /// that empties this.
+    pub all_promised: OnceCell<[OnceCell<Vec<Span>>; 2]>,
     /// By a block's height: what stands for the header's `previous` in this node's promise.
     waivers: BTreeMap<Height, Height>,
     /// By a leap's height: how many bytes of blocks may follow before this node promises its skip.
@@ -98,9 +99,10 @@ impl Skips {
     }
 
     /// Gives 0 for each waiver and 1 for each proof, followed by the block's height and by `previous`. A probation has 2,
-    /// the height and its room.
-    pub fn encode(&self) -> Bytes {
-        let waivers = self.waivers.iter().map(|(&height, &previous)| (0, height, previous));
+    /// the height and its room. The waivers up to the tail's `edge` are left out, since one may come with every block.
+    pub fn encode(&self, edge: Height) -> Bytes {
+        let waivers = self.waivers.range(edge.plus(1)..);
+        let waivers = waivers.map(|(&height, &previous)| (0, height, previous));
         let proofs = self.proofs.iter().map(|(&height, proof)| (1, height, proof.previous));
         let proofs = proofs.filter(|&(_, height, previous)| previous < height.below());
         let pruned = self.pruned.highest_first();

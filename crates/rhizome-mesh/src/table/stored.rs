@@ -6,12 +6,11 @@
 //!
 //! `docs/guarantees.md` lists what each answer rests on.
 
-use std::cmp::Reverse;
-
 use rhizome_link::Time;
 use rhizome_multicast::config::READY_WINDOW;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockName, Height};
+use rhizome_wire::spans::{self, Span};
 
 use super::Table;
 use super::inherited::Heirloom;
@@ -72,17 +71,15 @@ impl Table {
     }
 
     /// The heights that answers to polls list as held, highest first: those with a stored block that the roster admits.
-    pub fn held_heights(&self) -> Vec<Height> {
-        let listed = self.newest_first().filter(|entry| entry.is_vote());
+    pub fn held_heights(&self) -> Vec<Span> {
+        let listed = self.working().filter(|entry| entry.is_vote());
         let inherited = self.inherited.iter().filter(|block| self.offers(block));
         let all = (listed.map(|entry| (entry.height(), entry.listed_at)))
             .chain(inherited.map(|block| (block.header.height(), block.stored_at)));
         let (limit, newest_since) = (self.position.limit(), self.newest_since());
         let newest = all.filter(|&(height, at)| height <= limit || Some(at) >= newest_since);
-        let mut heights = Vec::from_iter(newest.map(|(height, _)| height));
-        heights.sort_by_key(|&height| Reverse(height));
-        heights.dedup();
-        heights
+        let heights = self.entries.resting().chain(newest.map(|(height, _)| height..=height));
+        spans::cover(heights.collect(), usize::MAX)
     }
 
     /// Since when the newest blocks have come, if they all have since the horizon last fell. A position that was far

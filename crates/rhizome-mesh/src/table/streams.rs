@@ -50,7 +50,7 @@ impl Table {
 
     /// The lowest stream of a segment's producer, if that may have no more.
     fn crowded_out_by(&self, segment: &SignedHeader) -> Option<Height> {
-        let streams = self.entries.values().map(|entry| entry.header.fields());
+        let streams = self.entries.working().map(|entry| entry.header.fields());
         let streams =
             streams.filter(|it| it.is_segment() && it.producer == segment.fields().producer);
         Some(streams.rev().nth(MAX_STREAMS - 1)?.height)

@@ -29,6 +29,7 @@ impl Table {
     /// further header may enter.
     pub fn follow_witnesses(&mut self, witnessed: Witnessed) -> bool {
         let needs_word = |height: &Height| match self.listed(*height) {
+            Some(_) if self.is_in_tail(*height) => false,
             Some(entry) => !entry.is_entered && self.witnessed.heights.contains(height),
             None => witnessed.heights.contains(height) && !self.position.is_entered(*height),
         };
@@ -65,12 +66,17 @@ impl Table {
                     && entry.height() > self.position.limit())
     }
 
-    /// The lowest height that stays, once the node has a whole window of witnessed blocks.
+    /// The lowest of the newest witnessed blocks, once the node has a whole window of those.
+    pub(super) fn witnessed_window(&self) -> Option<Height> {
+        let highest = self.witnessed.newest.min(self.position.ceiling());
+        let reached = self.window().skip_while(|entry| entry.height() > highest);
+        let mut witnessed = reached.filter(|entry| self.has_witnessed_place(entry));
+        witnessed.nth(self.retain - 1).map(Entry::height)
+    }
+
+    /// The lowest height that stays beside such a window.
     pub(super) fn oldest_witnessed(&self) -> Option<Height> {
-        let reached =
-            self.within(Height::ZERO..=self.witnessed.newest.min(self.position.ceiling()));
-        let mut witnessed = reached.rev().filter(|entry| self.has_witnessed_place(entry));
-        let oldest = witnessed.nth(self.retain - 1)?.height();
+        let oldest = self.witnessed_window()?;
         let theirs = self.within(self.witnessed.floor.plus(1)..=Height::MAX).next();
         let guarded = self.guard.is_on.then(|| self.oldest_guarded()).flatten();
         theirs.map(Entry::height).into_iter().chain(guarded).chain([oldest]).min()

@@ -128,7 +128,7 @@ impl Unconfirmed {
         for height in self.hopeless(now, (mesh, witnesses), may_have_used) {
             self.give_up(mesh, height, "too many nodes have a rival, decline it or pass it over");
         }
-        let overflow = (!self.blocks.is_empty()).then(|| mesh.overflow()).flatten();
+        let overflow = (!self.blocks.is_empty()).then(|| mesh.overflow(now)).flatten();
         while let Some(&height) = self.blocks.keys().next().filter(|&&at| Some(at) <= overflow) {
             self.give_up(mesh, height, "later blocks have filled the window");
         }

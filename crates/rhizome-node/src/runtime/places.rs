@@ -72,7 +72,7 @@ impl Places {
     pub fn handle_pruned(&self, tried: u64, floor: u64) {
         let mut state = self.state.lock();
         state.tried = state.tried.max(tried);
-        state.taken.retain(|&height| height > floor);
+        state.taken.extract_if(..=floor, |_| true).for_each(drop);
         self.pruned.notify_all();
     }
 }

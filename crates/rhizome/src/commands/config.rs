@@ -102,6 +102,7 @@ pub fn run(Args { action: Action::Check { options, disown } }: Args) -> anyhow::
         uplink_mbit: config.uplink_mbit,
         downlink_mbit: config.downlink_mbit,
         retain_blocks: Some(config.retain_blocks),
+        retain_seconds: Some(mesh.retain_for().as_secs() as u32),
         publish_quorum: Some(config.for_transport().for_mesh().quorum()),
         // The default is not written out, because a number in the settings is stricter.
         publish_copies: given.publish_copies,

@@ -151,6 +151,7 @@ impl Net {
             uplink_mbit: Some(self.setup.mbit),
             downlink_mbit: ceiling.or(Some(self.setup.mbit)),
             retain_blocks: self.setup.retain_blocks,
+            retain_seconds: None,
             ..config(node, &self.roster)
         };
         if let Some(format) = self.setup.format {

@@ -107,10 +107,18 @@ fn start_recorder(
     configs: &[Config],
     args: &Args,
 ) -> anyhow::Result<Recorder> {
-    let Config { roster, retain_blocks, .. } = configs.first().context("no node to follow")?;
+    let first @ Config { roster, retain_blocks, .. } =
+        configs.first().context("no node to follow")?;
     let mut recorder = Recorder::new(clock, roster.ids().map(|id| roster.member(id).key));
     let (setting, retain_blocks) = (Setting::ManyMachines, *retain_blocks);
-    recorder.note(Fact::Run { setting, payloads: true, retain_blocks, bound_ms: None });
+    let retain_seconds = first.for_transport().for_mesh().retain_for().as_secs() as u32;
+    recorder.note(Fact::Run {
+        setting,
+        payloads: true,
+        retain_blocks,
+        retain_seconds,
+        bound_ms: None,
+    });
     if let Some(loss) = args.loss {
         recorder.note(Fact::Links { loss, burst_ms: 0.0 });
     }
