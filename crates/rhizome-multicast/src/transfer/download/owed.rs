@@ -3,6 +3,7 @@
 //! A request often moves before a far sender could have answered. The sender hears of that only later, so it is
 //! watched for a round trip more.
 
+use rhizome_codec::Format;
 use rhizome_link::{LinkStats, Time};
 
 use super::lateness::{queueing, short};
@@ -87,6 +88,10 @@ impl Claims {
 }
 
 /// Whether a peer reports most of a generation, and the manifest without which it can verify none of that.
+/// In the compact format a parent sends a leaf nothing below full rank, so there it must report all.
 pub(super) fn has_to_send<B: Backend>(view: &View<'_, B>, slot: Slot, generation: usize) -> bool {
+    if view.block.generation(generation).shape().format != Format::Dense {
+        return view.peers.is_complete(slot, generation);
+    }
     view.peers.has_most(slot, generation) && view.peers.report(slot, generation).has_manifest()
 }
