@@ -16,7 +16,9 @@ pub struct Preview {
     /// A producer codes its blocks in the newest format.
     pub format: bool,
 
-    /// A node requests less that it will not need.
+    /// A node declines generations that would come too late, and a leaf with time to spare gets thin bursts. That saves
+    /// about 700 of a relay's datagrams for a block of 8 MiB. It is off only until the fault tests have passed with
+    /// their new seeds: turn it on where datagrams or bytes are dear. See `journal/thrift.md`.
     pub thrift: bool,
 
     /// A node goes by the witnesses' vouchers in place of polls, sends no probe that would learn nothing, and stays on

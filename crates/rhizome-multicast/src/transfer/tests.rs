@@ -1,5 +1,7 @@
 //! One transfer among scripted neighbours.
 
+mod thrift;
+
 use rand::SeedableRng;
 use rand::rngs::{SmallRng, StdRng};
 use rhizome_codec::{

@@ -83,7 +83,7 @@ impl<B: Backend> Lateness<'_, B> {
     /// How much longer the request should take, and why. `None` while it is on schedule.
     pub fn forecast(&self) -> Option<(Duration, Delay)> {
         let &Lateness { view, generation, pending, sender, neighbour, .. } = self;
-        if self.is_held_back() {
+        if self.is_held_back() || self.is_under_repair() {
             return None;
         }
         let is_suspect =
@@ -119,6 +119,17 @@ impl<B: Backend> Lateness<'_, B> {
         neighbour.rates.is_held_back
             && !is_second_copy
             && theirs > view.block.generation(generation).rank()
+    }
+
+    /// Whether a proven sender has brought most of a generation that [can wait](View::can_wait). Such a one gets
+    /// thin bursts and may take several repairs, which a second sender would only duplicate.
+    fn is_under_repair(&self) -> bool {
+        let &Lateness { view, generation, request, sender, .. } = self;
+        view.tuning.preview.thrift
+            && sender.served > sender.stalls
+            && view.block.generation(generation).is_half_full()
+            && view.can_wait(generation, request.sender)
+            && !view.is_out(request.sender)
     }
 
     /// What [`View::slowdown`] adds to a timeout. Senders are taken to be as slow as this

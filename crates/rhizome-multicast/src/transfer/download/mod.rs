@@ -9,12 +9,14 @@
 //! as many pulls and hedges are open as the block lacks generations, and [`TAIL`] more.
 //!
 //! Requests travel as one bit of the feedback, so they need no acknowledgement or cancellation.
-//! [`lateness`] says when to stop waiting, [`source`] where else to go, and this file acts on both.
+//! [`lateness`] says when to stop waiting, [`source`] where else to go, [`decline`] what to do without, and this
+//! file acts on them.
 //!
 //! Invariants: a complete generation has no request, and a peer is sent feedback whenever a request
 //! to it is made or moved elsewhere.
 
 mod barren;
+mod decline;
 mod feedback_timers;
 mod lag;
 mod lateness;
@@ -36,7 +38,7 @@ use self::lag::Lags;
 pub(super) use self::lateness::short;
 use self::lateness::{Delay, Lateness, MAX_QUEUEING, PATIENCE, Schedule, is_cheap};
 use self::owed::{Claims, has_to_send};
-use self::request::{Kind, Pending, Request, SenderRecord};
+use self::request::{Interest, Kind, Pending, Request, SenderRecord};
 use self::source::{Source, best_source};
 use super::assembly::Completion;
 use super::view::{SHORT, TAIL, View};
@@ -76,6 +78,8 @@ pub(super) struct Download {
     pulled_enough_at: Option<Time>,
     /// When other blocks last filled a peer's window, and this one had no request.
     deferred_at: Time,
+    /// When the generations to [`decline`] were last chosen.
+    forecast_at: Time,
     senders: PerSlot<SenderRecord>,
     lags: Lags,
     claims: Claims,
@@ -92,6 +96,7 @@ impl Download {
             part: generations,
             pulled_enough_at: None,
             deferred_at: Time::ZERO,
+            forecast_at: Time::ZERO,
             senders: PerSlot::default(),
             lags: Lags::default(),
             claims: Claims::default(),
@@ -130,6 +135,7 @@ impl Download {
         for (generation, (report, pending)) in (first..).zip(generations) {
             if !report.is_complete(GENERATION_PIECES)
                 && pending.is_requested_from(slot)
+                && pending.interest != Interest::Declined
                 && view.wants(generation)
             {
                 *report = report.requesting(true);
@@ -324,6 +330,9 @@ impl Download {
         generation: usize,
         wanted: bool,
     ) {
+        if view.peers.report(slot, generation).is_requested() {
+            self.renew(view, generation);
+        }
         let pending = &mut self.generations[generation];
         if let Some(request) = pending.request {
             if view.wants(generation) != wanted {
@@ -357,6 +366,9 @@ impl Download {
         } else if !review.is_second_turn && !view.is_live() {
             self.take_windows(view, &mut review.windows);
         }
+        if view.tuning.preview.thrift && view.now - self.forecast_at >= decline::PERIOD {
+            self.review_declines(view);
+        }
         // Catch-up requests no parity: it only saves time, and peers do not store it.
         let with_parity = view.is_live() && !view.block.has_false_parity();
         let count = if with_parity { self.generations.len() } else { view.block.sources() };
@@ -376,7 +388,9 @@ impl Download {
                 (&self.generations[generation], view.block.reports()[generation].rank());
             if pending.reported_due == Time::MAX && rank == 0 {
                 self.follow_parent(view, generation, parents[generation % STRIPES]);
-            } else if review.downlink.available(view.now) >= 0 {
+            } else if pending.interest != Interest::Declined
+                && review.downlink.available(view.now) >= 0
+            {
                 if pulls >= enough && !pending.is_pulled() {
                     self.pulled_enough_at.get_or_insert(view.now);
                 } else if !schedule.is_kept_by(view, generation, pending) {
@@ -387,6 +401,36 @@ impl Download {
                     pulls = pulls + self.pulls(generation) - before;
                 }
             }
+        }
+    }
+
+    /// Declines the needless generations, and renews the requests for all others. A decline waits for periodic feedback.
+    fn review_declines<B: Backend>(&mut self, view: &View<'_, B>) {
+        self.forecast_at = view.now;
+        let needless = decline::needless(view, &self.generations);
+        for generation in 0..self.generations.len() {
+            if self.generations[generation].interest == Interest::Declined
+                && !needless.contains(&generation)
+            {
+                self.renew(view, generation);
+            }
+        }
+        for generation in needless {
+            self.generations[generation].interest = Interest::Declined;
+        }
+    }
+
+    /// Requests a generation again if it is declined: at once if the sender has some of it and has sent none.
+    fn renew<B: Backend>(&mut self, view: &View<'_, B>, generation: usize) {
+        let pending = &mut self.generations[generation];
+        if pending.interest != Interest::Declined {
+            return;
+        }
+        pending.interest = Interest::Renewed;
+        let Some(Request { sender, .. }) = pending.request else { return };
+        pending.answer_due = view.now + view.rtt(sender);
+        if view.peers.report(sender, generation).rank() > 0 && pending.arrivals.is_none() {
+            self.feedback.hurry(view.now, sender, Repeats::Once);
         }
     }
 
@@ -521,7 +565,8 @@ impl Download {
             review.counters.hedges += 1;
         }
 
-        let stalled = !view.block.generation(generation).is_half_full();
+        let stalled = !view.block.generation(generation).is_half_full()
+            && pending.interest == Interest::Steady;
         if stalled {
             self.observe(view, old.sender, Observation::Late);
         }

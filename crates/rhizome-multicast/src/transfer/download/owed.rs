@@ -7,7 +7,7 @@ use rhizome_codec::Format;
 use rhizome_link::{LinkStats, Time};
 
 use super::lateness::{queueing, short};
-use super::request::{Kind, Pending, Request};
+use super::request::{Interest, Kind, Pending, Request};
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::slot::Slot;
@@ -59,6 +59,7 @@ impl Claims {
             let (slot, generation) = (claim.request.sender, claim.generation);
             let Some(sender) = view.neighbours.get(slot) else { return false };
             if generations[generation].sent_by.contains(slot)
+                || generations[generation].interest != Interest::Steady
                 || !has_to_send(view, slot, generation)
                 || view.peers.report(slot, generation).rank() <= claim.rank
                 || sender.has_outages(view.now)

@@ -31,10 +31,22 @@ impl Kind {
     }
 }
 
+/// Whether the node has [declined](super::decline) a generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Interest {
+    /// It never has.
+    Steady,
+    /// It does now. The request stands here, and feedback leaves it out.
+    Declined,
+    /// It requests the generation again. The sender may not have heard that, so it is not blamed for a delay.
+    Renewed,
+}
+
 /// One generation's requests, and the signs of when it should come.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Pending {
     pub request: Option<Request>,
+    pub interest: Interest,
     /// Peers that were asked earlier. Their requests stay open until the generation is past half rank.
     pub hedges: SlotSet,
     /// Every peer that the generation has been requested from.
@@ -58,6 +70,7 @@ impl Default for Pending {
     fn default() -> Self {
         Pending {
             request: None,
+            interest: Interest::Steady,
             hedges: SlotSet::default(),
             asked: SlotSet::default(),
             sent_by: SlotSet::default(),

@@ -630,6 +630,9 @@ fn redundancy<B: Backend>(
 ) -> Redundancy {
     let loss = neighbour.likely_loss();
     let Some(age) = view.age() else { return Redundancy::unhurried(loss) };
+    if view.tuning.preview.thrift && redundancy::has_leisure(view, generation, slot) {
+        return Redundancy::thin(loss);
+    }
     let pace_ms = in_ms(view.seeding_time(1));
     // The tree delay adds up least delays. The slowest of all routes wanders twice as far as a usual one.
     let slack_ms = in_ms(view.at_root(view.block.sources()) + view.wander * 2)

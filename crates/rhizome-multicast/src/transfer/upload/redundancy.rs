@@ -12,7 +12,12 @@
 //! a whole continent, is expensive. Most links are short, so heavy redundancy on the few long ones
 //! saves most of the delay for few bytes.
 
-use crate::transfer::view::TRIES;
+use rhizome_wire::wire::Advertised;
+
+use crate::backend::Backend;
+use crate::slot::Slot;
+use crate::time::ms;
+use crate::transfer::view::{TRIES, View};
 
 /// What a repair costs in pieces even if nobody waits for it: feedback, and a batch to verify.
 const REPAIR_PIECES: f32 = 5.0;
@@ -20,6 +25,10 @@ const REPAIR_PIECES: f32 = 5.0;
 const STARVED_MS: f32 = 30.0;
 /// What a repair costs in pieces if only CPU counts.
 const LEAST_PRICE: f32 = 3.0;
+/// What a repair costs in pieces if the receiver [has leisure](has_leisure): periodic feedback asks for it anyway.
+const THIN_PRICE: f32 = 1.0;
+/// A thin burst seldom takes more repairs than this.
+const THIN_ROUNDS: u32 = 4;
 /// Even with time to spare, this share of a repair's delay is counted, because the time that is
 /// left is only an estimate.
 const LEAST_URGENCY: f32 = 0.2;
@@ -67,7 +76,21 @@ pub(super) fn price_when_starved(price: f32, starved_ms: f32) -> f32 {
     (price / (1.0 + starved_ms / STARVED_MS)).max(LEAST_PRICE)
 }
 
+/// Whether a subscriber is a leaf, and the rest of the block takes longer than all the repairs of a thin burst.
+/// A relay never has leisure, since it would pass a short run on in ever smaller ones.
+pub(super) fn has_leisure<B: Backend>(view: &View<'_, B>, generation: usize, slot: Slot) -> bool {
+    let later = view.block.sources().saturating_sub(generation).min(view.peers.lacking(slot));
+    !view.block.is_own()
+        && matches!(view.advertised(slot, generation), Advertised::Subscription { size: ..=1, .. })
+        && view.seeding_time(later) > (view.rtt(slot) + ms(view.tuning.feedback_ms)) * THIN_ROUNDS
+}
+
 impl Redundancy {
+    /// For a burst that should rather fall short than waste a piece. See `journal/thrift.md`.
+    pub fn thin(loss: f32) -> Redundancy {
+        Redundancy { loss, repair_price: THIN_PRICE }
+    }
+
     /// For a burst that nobody is waiting for.
     pub fn unhurried(loss: f32) -> Redundancy {
         Redundancy { loss, repair_price: REPAIR_PIECES }
