@@ -176,6 +176,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Trials towards a cheaper block](cheaper-blocks.md) | current | |
 | [Saying why a block was late](explain.md) | current | |
 | [The simulator](simulator.md) | partly superseded | [the watermark](watermark.md), [hosts](hosts.md) |
+| [What the simulator charges for each kernel](kernel-costs.md) | current | |
 | [The devnet's links](devnet-shaper.md) | current | |
 | [Real networks](real-networks.md) | current | |
 | [Hostile peers](hostile-peers.md) | partly superseded | [the position](position.md) |

@@ -72,12 +72,14 @@ def await_line(lines: Iterable[str], pattern: str) -> None:
         sys.exit(f"the devnet ended with no line like {pattern!r}")
 
 
-def sample(binary: str, flags: list[str]) -> tuple[dict[Stack, float], dict[str, float]]:
-    """A mean relay's milliseconds in each stack, and the wake-ups of each of its threads, for one block."""
+def sample(binary: list[str], flags: list[str]) -> tuple[dict[Stack, float], dict[str, float]]:
+    """A mean relay's milliseconds in each stack, and the wake-ups of each of its threads, for one block.
+
+    `binary` may begin with `env` and its variables."""
     with tempfile.TemporaryDirectory() as directory:
         scenario, data = Path(directory, "cpu.toml"), Path(directory, "perf.data")
         scenario.write_text(SCENARIO)
-        command = [binary, "devnet", str(scenario), *flags]
+        command = [*binary, "devnet", str(scenario), *flags]
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as devnet:
             assert devnet.stdout
             await_line(devnet.stdout, "Started")
@@ -109,7 +111,7 @@ def show(title: str, entries: list[tuple[str, float]], rows: int) -> None:
 def main() -> None:
     if len(sys.argv) < 2:
         sys.exit(__doc__)
-    times, woken = sample(sys.argv[1], sys.argv[2:])
+    times, woken = sample(sys.argv[1:2], sys.argv[2:])
     stacks = times.items()
     if path := os.environ.get("STACKS"):
         Path(path).write_text("".join(f"{';'.join(stack)} {ms:.4f}\n" for stack, ms in stacks))

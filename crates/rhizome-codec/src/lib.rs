@@ -92,6 +92,7 @@ pub use parity::{
     Part, Share, join_parts, join_restored, make_parity, parity_part, prepare_parity, restore,
     restore_part,
 };
+pub use payloads::rows_taken;
 pub use piece::Piece;
 pub use rank::Rank;
 pub use recode::Recoder;

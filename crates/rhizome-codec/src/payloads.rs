@@ -45,7 +45,7 @@ pub(crate) fn write(
 }
 
 /// A bit for each row that takes part in any of the combinations.
-fn rows_taken(combinations: &[Combination]) -> u32 {
+pub fn rows_taken(combinations: &[Combination]) -> u32 {
     let mut any = [0; GENERATION_PIECES];
     for combination in combinations {
         any.iter_mut().zip(combination.multipliers).for_each(|(any, by)| *any |= by);

@@ -177,6 +177,8 @@ pub struct Counters {
     pub pieces_relayed: u64,
     /// Relayed pieces that were recoded from two or more rows below full rank.
     pub pieces_mixed_before_decode: u64,
+    /// Rows that were read to make pieces, each once for a run.
+    pub rows_mixed: u64,
     /// Batches of pieces verified.
     pub checks: u64,
     /// Pieces that failed verification.

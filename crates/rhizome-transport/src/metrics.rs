@@ -210,6 +210,7 @@ impl Snapshot {
             pieces_produced: "Pieces sent of this node's own blocks.",
             pieces_relayed: "Pieces sent of others' blocks.",
             pieces_mixed_before_decode: "Relayed pieces that were recoded from two or more others below full rank.",
+            rows_mixed: "Rows that were read to make pieces, each once for a run of pieces.",
             stalls: "Generations taken from a parent that was late.",
             hedges: "Further requests for a generation because outages left little time.",
             nearby_top_ups: "Generations finished by a nearer neighbour than their parent.",

@@ -1,11 +1,12 @@
 //! What a simulated node pays for its work, in nanoseconds. This is the whole table.
 //!
 //! `scripts/costs.py` fits the figures to a profile of real relays with AVX-512 IFMA on a shared machine, cold caches
-//! included; see `journal/beat.md`. They are charged with and without real cryptography alike.
+//! included; see `journal/beat.md`. The other kernels and the compact format are fitted beside those, in
+//! `journal/kernel-costs.md`. The figures are charged with and without real cryptography alike.
 
 use std::time::Duration;
 
-use rhizome_mesh::Work;
+use rhizome_mesh::{KernelCeiling, Preview, Work};
 
 // The packet thread.
 /// Waking up, the mean share of timers and upkeep, and going back to sleep.
@@ -19,23 +20,91 @@ const RECEIVE_PER_KB: usize = 1_000;
 const SEND_CALL: usize = 7_300;
 const SEND: usize = 580;
 const SEND_PER_KB: usize = 580;
-/// Mixing one piece.
-const RECODE: usize = 1_100;
 
-// Jobs.
+// Jobs that are the same with every kernel.
 const SIGN: usize = 34_000;
 const CHECK_SIGNATURE: usize = 94_000;
-const DECOMPRESS_POINT: usize = 1_400;
-const COMMIT_PIECE: usize = 4_400;
-const CHECK: usize = 52_000;
-const CHECK_GENERATION: usize = 23_000;
-const CHECK_PIECE: usize = 350;
-const EXPLAIN_PIECE: usize = 2_900;
-const DECODE_PIECE: usize = 2_700;
-const SPARES_PER_KB: usize = 480;
-/// With as many generations missing as there are spares. With one it is 250.
-const RESTORE_PER_KB: usize = 710;
 const HASH_PER_KB: usize = 360;
+
+/// What depends on the codec's kernel, and on the format of the blocks.
+#[derive(Clone, Copy)]
+pub(super) struct Kernel {
+    /// Mixing one piece, and reading one row for a run of them.
+    mix_piece: usize,
+    mix_row: usize,
+    decompress_point: usize,
+    commit_piece: usize,
+    check: usize,
+    check_generation: usize,
+    check_piece: usize,
+    explain_piece: usize,
+    /// Solving for one piece, and finding one from a sparse row.
+    decode_piece: usize,
+    decode_sparse: usize,
+    spares_per_kb: usize,
+    /// With as many generations missing as there are spares. With one it is a third of this.
+    restore_per_kb: usize,
+}
+
+const IFMA: Kernel = Kernel {
+    mix_piece: 1_100,
+    mix_row: 0,
+    decompress_point: 1_400,
+    commit_piece: 4_400,
+    check: 52_000,
+    check_generation: 23_000,
+    check_piece: 350,
+    explain_piece: 2_900,
+    decode_piece: 2_700,
+    decode_sparse: 1_450,
+    spares_per_kb: 480,
+    restore_per_kb: 710,
+};
+const AVX2: Kernel = Kernel {
+    mix_piece: 1_300,
+    decompress_point: 2_200,
+    commit_piece: 6_800,
+    check: 66_000,
+    check_generation: 29_000,
+    check_piece: 440,
+    explain_piece: 3_700,
+    decode_piece: 3_800,
+    spares_per_kb: 780,
+    restore_per_kb: 1_150,
+    ..IFMA
+};
+const PORTABLE: Kernel = Kernel {
+    mix_piece: 2_350,
+    decompress_point: 7_700,
+    check: 195_000,
+    check_generation: 86_000,
+    check_piece: 1_310,
+    explain_piece: 10_900,
+    decode_piece: 10_100,
+    decode_sparse: 2_100,
+    ..AVX2
+};
+
+// The compact format's pieces are mostly sparse, and so are cheaper to mix and to check.
+const IFMA_COMPACT: Kernel = Kernel {
+    mix_piece: 680,
+    mix_row: 200,
+    check: 45_000,
+    check_generation: 20_000,
+    check_piece: 300,
+    explain_piece: 2_520,
+    ..IFMA
+};
+const AVX2_COMPACT: Kernel = Kernel {
+    mix_piece: 710,
+    mix_row: 210,
+    check: 63_000,
+    check_generation: 28_000,
+    check_piece: 430,
+    explain_piece: 3_500,
+    ..AVX2
+};
+const PORTABLE_COMPACT: Kernel = Kernel { mix_piece: 1_250, mix_row: 370, ..PORTABLE };
 
 // The client and the disk.
 const UPLOAD_CALL: usize = 300_000;
@@ -72,40 +141,59 @@ pub(super) fn step(datagrams: usize, bytes: usize, single_datagrams: bool) -> Du
         + charge("receiving", nanos(datagrams * each, RECEIVE_PER_KB, bytes))
 }
 
-/// One burst, of which `mixed` datagrams are pieces.
-pub(super) fn send(datagrams: usize, bytes: usize, mixed: usize) -> Duration {
-    charge("sending", nanos(SEND_CALL + datagrams * SEND, SEND_PER_KB, bytes))
-        + charge("mixing", nanos(mixed * RECODE, 0, 0))
+impl Kernel {
+    /// The costs on a processor whose best kernel is the `ceiling`, whichever processor runs the simulation.
+    pub fn of(ceiling: KernelCeiling, preview: Preview) -> Self {
+        let (dense, compact) = match ceiling {
+            KernelCeiling::Portable => (PORTABLE, PORTABLE_COMPACT),
+            KernelCeiling::Avx2 => (AVX2, AVX2_COMPACT),
+            KernelCeiling::Ifma => (IFMA, IFMA_COMPACT),
+        };
+        if preview.format { compact } else { dense }
+    }
+
+    /// Making a run of `pieces` from so many `rows`.
+    pub fn mix(&self, pieces: usize, rows: usize) -> Duration {
+        charge("mixing", nanos(pieces * self.mix_piece + rows * self.mix_row, 0, 0))
+    }
+
+    pub fn job(&self, work: Work) -> Duration {
+        let Work {
+            signed,
+            signatures,
+            decompressed,
+            committed,
+            checks,
+            batch_generations,
+            batch_pieces,
+            explained,
+            decoded,
+            sparse,
+            parity_from,
+            restored,
+            hashed,
+        } = work;
+        let whole = parity_from * self.spares_per_kb
+            + restored * self.restore_per_kb
+            + hashed * HASH_PER_KB;
+        let checking = checks * self.check
+            + batch_generations * self.check_generation
+            + batch_pieces * self.check_piece
+            + explained * self.explain_piece;
+        let accounts = [
+            ("producing", signed * SIGN + committed * self.commit_piece),
+            ("manifests", signatures * CHECK_SIGNATURE + decompressed * self.decompress_point),
+            ("checking", checking),
+            ("decoding", (decoded - sparse) * self.decode_piece + sparse * self.decode_sparse),
+            ("whole-blocks", whole / 1000),
+        ];
+        accounts.into_iter().map(|(account, ns)| charge(account, nanos(ns, 0, 0))).sum()
+    }
 }
 
-pub(super) fn job(work: Work) -> Duration {
-    let Work {
-        signed,
-        signatures,
-        decompressed,
-        committed,
-        checks,
-        batch_generations,
-        batch_pieces,
-        explained,
-        decoded,
-        parity_from,
-        restored,
-        hashed,
-    } = work;
-    let whole = parity_from * SPARES_PER_KB + restored * RESTORE_PER_KB + hashed * HASH_PER_KB;
-    let checking = checks * CHECK
-        + batch_generations * CHECK_GENERATION
-        + batch_pieces * CHECK_PIECE
-        + explained * EXPLAIN_PIECE;
-    let accounts = [
-        ("producing", signed * SIGN + committed * COMMIT_PIECE),
-        ("manifests", signatures * CHECK_SIGNATURE + decompressed * DECOMPRESS_POINT),
-        ("checking", checking),
-        ("decoding", decoded * DECODE_PIECE),
-        ("whole-blocks", whole / 1000),
-    ];
-    accounts.into_iter().map(|(account, ns)| charge(account, nanos(ns, 0, 0))).sum()
+/// One call that sends so many datagrams and bytes.
+pub(super) fn send(datagrams: usize, bytes: usize) -> Duration {
+    charge("sending", nanos(SEND_CALL + datagrams * SEND, SEND_PER_KB, bytes))
 }
 
 /// A client's publish call, until the node has the whole block.

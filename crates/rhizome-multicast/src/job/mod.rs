@@ -13,7 +13,7 @@ mod verify;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rhizome_codec::Geometry;
+use rhizome_codec::{Format, Geometry, sparse_rows};
 use rhizome_link::{PeerId, Time};
 use rhizome_overlay::Identity;
 use rhizome_wire::header::{Header, SignedHeader};
@@ -246,7 +246,11 @@ impl<B: Backend> Job<B> {
                 Work { signatures, decompressed: pieces(header, *generation), ..none }
             }
             Task::Verify { batches, .. } => verify::work(batches),
-            Task::Decode { shape, .. } => Work { decoded: shape.pieces, ..none },
+            Task::Decode { shape, rows, .. } => {
+                let rows = B::rows(rows).iter().take(shape.pieces).map(B::row_coefficients);
+                let sparse = if shape.format == Format::Dense { 0 } else { sparse_rows(rows) };
+                Work { decoded: shape.pieces, sparse, ..none }
+            }
             Task::Parity { geometry, .. } => Work { parity_from: geometry.block_len(), ..none },
             Task::Restore(restore) => restore.work(),
             Task::Hash { header, .. } => Work { hashed: header.block_len(), ..none },

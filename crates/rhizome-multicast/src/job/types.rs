@@ -33,6 +33,8 @@ pub struct Work {
     pub explained: usize,
     /// Source pieces decoded.
     pub decoded: usize,
+    /// Those of them that follow from sparse rows by additions alone. A block of the dense format counts none.
+    pub sparse: usize,
     /// Bytes that parity is made from.
     pub parity_from: usize,
     /// Bytes that missing generations are restored from.

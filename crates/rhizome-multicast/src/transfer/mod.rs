@@ -814,7 +814,7 @@ impl<B: Backend> Transfer<B> {
         let to = around.neighbours.get(slot)?.id;
         let view = View::new(now, &self.assembly, &self.availability, around);
         let run = self.upload.poll_run(&view, link, queued, rng);
-        if let Some(Run { pieces: pieces @ 1.., recoded_early, .. }) = run {
+        if let Some(Run { pieces: pieces @ 1.., recoded_early, rows, .. }) = run {
             // A further root's copy is no second copy, and shows that the generation has got into the mesh.
             let is_tracked = !view.is_further_root(slot, generation);
             if let Some(seeding) = self.seeding.as_mut().filter(|_| is_tracked)
@@ -829,6 +829,7 @@ impl<B: Backend> Transfer<B> {
             }
             self.peer_set.record_exchange(to);
             out.counters.pieces_mixed_before_decode += recoded_early as u64;
+            out.counters.rows_mixed += u64::from(rows);
             if self.assembly.producer() == around.me {
                 out.counters.pieces_produced += pieces as u64;
             } else {

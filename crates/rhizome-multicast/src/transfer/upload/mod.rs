@@ -95,6 +95,8 @@ pub(super) struct Run {
     pub pieces: usize,
     /// How many of the pieces were recoded below full rank.
     pub recoded_early: usize,
+    /// How many rows were read to make them.
+    pub rows: u32,
 }
 
 /// What has been sent of one generation to one peer.
@@ -496,7 +498,7 @@ impl Upload {
             frames: frame.repeat(copies),
             omitted: B::omitted_from_manifest(view.block.generation(generation).shape()),
         };
-        Some(Run { outgoing, pieces: 0, recoded_early: 0 })
+        Some(Run { outgoing, pieces: 0, recoded_early: 0, rows: 0 })
     }
 
     /// Makes the first run of a burst's pieces.
@@ -555,7 +557,8 @@ impl Upload {
             frames,
             omitted: B::omitted_from_piece(state.shape()),
         };
-        Some(Run { outgoing, pieces: drawn.len(), recoded_early })
+        let rows = rhizome_codec::rows_taken(&drawn).count_ones();
+        Some(Run { outgoing, pieces: drawn.len(), recoded_early, rows })
     }
 
     /// Whether a peer has had far more than an honest one needs, and has no ration left of a generation.

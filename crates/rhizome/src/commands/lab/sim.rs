@@ -136,7 +136,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     };
     let began = Instant::now();
-    let run = sim::simulate(&plan, arithmetic, &Settings { threads, tuning, progress: &progress })?;
+    let run = sim::simulate(
+        &plan,
+        arithmetic,
+        &Settings { threads, tuning, progress: &progress, ..Settings::default() },
+    )?;
     eprintln!(
         "run {:?}: {:.1} s and {} packets, simulated in {:.1} s {} payloads",
         run.hash,
