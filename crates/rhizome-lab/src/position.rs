@@ -38,6 +38,24 @@ impl Source {
     }
 }
 
+/// What a client has told one process of its node. Its consensus enters every height, but it may report them in batches.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reports {
+    highest: u64,
+}
+
+impl Reports {
+    /// A client that is further behind syncs from a checkpoint, and knows nothing of the heights before.
+    const LONGEST_BATCH: u64 = 64;
+
+    /// The `from` that goes with the next position.
+    pub fn first_of_batch(&mut self, height: u64) -> u64 {
+        let rise = height.saturating_sub(self.highest);
+        self.highest += rise;
+        if (1..=Self::LONGEST_BATCH).contains(&rise) { height - (rise - 1) } else { height }
+    }
+}
+
 /// How the nodes of a run get the position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PositionPlan {

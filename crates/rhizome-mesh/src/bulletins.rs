@@ -464,7 +464,7 @@ mod tests {
     fn a_keeper_signs_only_news_of_its_host_and_goes_on_from_its_number_of_before_a_restart() {
         let mut node = Node::among(4);
         node.table.enter(vec![Height(1)..=Height(500)]);
-        node.table.set_position(Height(7));
+        node.table.set_position_from(Height(1), Height(7));
         node.upkeep(0);
         node.upkeep(1000);
         assert_eq!(node.sent(), [node.signed(ME.0, 1, &[(1, 7)])]);

@@ -49,9 +49,18 @@ impl<H: Host> Transport<H> {
     ///
     /// Call it after every start, with 0 if the consensus does not know yet. Until that has caught up,
     /// blocks are fetched by what the producers' hosts have said. A single producer needs none.
+    ///
+    /// Among several producers a position names only its own height. Name every height that gets a block.
     pub fn set_position(&self, height: impl Into<Height>) {
         let height = height.into();
-        self.remote().tell(move |driver| driver.mesh.set_position(driver.now(), height));
+        self.set_position_from(height, height);
+    }
+
+    /// Like [`set_position`](Self::set_position), for a consensus that reports in batches. It also names each lower
+    /// height `from` one on, so all of those must have begun.
+    pub fn set_position_from(&self, from: impl Into<Height>, height: impl Into<Height>) {
+        let (from, height) = (from.into(), height.into());
+        self.remote().tell(move |driver| driver.mesh.set_position_from(driver.now(), from, height));
     }
 
     /// Names the next few producers, soonest first, so that their trees are ready. It is a hint and

@@ -140,8 +140,8 @@ impl Api {
     }
 
     /// Gives the node the position, if it is there to take it.
-    pub(super) fn set_position(&self, height: u64) {
-        let body = format!("{{\"height\": {height}}}");
+    pub(super) fn set_position(&self, from: u64, height: u64) {
+        let body = format!("{{\"height\": {height}, \"from\": {from}}}");
         self.put("/v1/position", PATIENCE, |request| request.send(body.as_bytes())).ok();
     }
 

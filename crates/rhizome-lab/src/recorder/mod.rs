@@ -24,6 +24,7 @@ pub use self::clock::Clock;
 use self::follow::Follower;
 use crate::lock;
 use crate::plan::{BlockPlan, Disputes, NodeId};
+use crate::position::Reports;
 use crate::record::{Fact, Record};
 use crate::votes::Heard;
 use rhizome_mesh::PublicKey;
@@ -90,13 +91,13 @@ impl Recorder {
     pub fn give_position(&self, api: Api, position: impl Fn() -> u64 + Send + 'static) {
         let shared = Arc::clone(&self.shared);
         thread::spawn(move || {
-            let mut told = None;
+            let (mut told, mut reports) = (None, Reports::default());
             while !shared.is_finished() {
                 let height = position();
                 if told.is_none_or(|(last, at): (_, Instant)| {
                     last < height || at.elapsed() > RETELL_EVERY
                 }) {
-                    api.set_position(height);
+                    api.set_position(reports.first_of_batch(height), height);
                     told = Some((height, Instant::now()));
                 }
                 thread::sleep(POSITION_POLL);

@@ -152,15 +152,15 @@ fn a_hostile_producer_cannot_shrink_the_window_with_rounds_that_never_began() {
     assert_eq!(net.nodes[0].disk.blocks.len(), honest.len(), "blocks kept");
 }
 
-/// Open: see `journal/bugs/b3-unused-rounds-count.md`.
 #[test]
-#[should_panic = "blocks kept"]
 fn nor_can_it_with_few_rounds_to_a_height() {
     let horizon = NonZeroU64::new(64).unwrap();
     let mut net = Net::new(5, roster(members(5, 4), TURNS).with_horizon(horizon));
     net.start_all();
     for height in (0..30).map(|at| at * 32 + 1) {
-        chain(&mut net, [height], 200, &range(0..5));
+        chain(&mut net, [height], 200, &[]);
+        let now = net.now;
+        (0..5).for_each(|node| net.mesh(node).set_position(now, Height(height)));
         for unused in (height + 3..height + 32).step_by(4) {
             net.show(3, 4, &net.dud(3, unused, 0));
             net.run(2);

@@ -121,10 +121,13 @@ impl Node {
         is_taken
     }
 
-    /// Two seconds pass, and the consensus reaches a height. Gives the heights that then enter.
+    /// Two seconds pass, and the consensus reaches a height. It has entered those between, unless it leaps over more
+    /// than 64. Gives the heights that then enter.
     fn reach(&mut self, height: u64) -> Vec<u64> {
         self.now += SLOT_TIME;
-        self.table.set_position(Height(height));
+        let (last, height) = (self.table.position().told().unwrap_or(Height::ZERO), Height(height));
+        let from = if height <= last.plus(64) { last.plus(1) } else { height };
+        self.table.set_position_from(from, height);
         self.gate.reconsider(&self.table);
         let mut entered = Vec::new();
         while let Some((header, _)) = self.gate.poll_admitted(self.now, &self.table) {
@@ -562,4 +565,17 @@ fn far_headers_push_out_no_block_whether_or_not_the_host_has_spoken() {
         node.trim();
         assert_eq!(node.table.floor(), Height::ZERO, "told {told:?}");
     }
+}
+
+#[test]
+fn a_header_that_waits_for_a_place_enters_once_its_block_is_inherited() {
+    let mut node = Node::new(4);
+    node.reach(1000);
+    let waiting =
+        (900..1000).rev().step_by(2).find(|&height| !node.hear(signed(0, height), State::Held));
+    let waiting = signed(0, waiting.expect("the places are few"));
+    node.table.inherited.insert(node.now, waiting.clone());
+    assert!(node.gate.show_inherited(&node.table), "the gate is not gone through again");
+    assert!(!node.gate.show_inherited(&node.table));
+    assert_eq!(node.reach(1000), [waiting.height().0]);
 }

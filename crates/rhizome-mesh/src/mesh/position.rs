@@ -19,14 +19,20 @@ impl<B: Backend> Mesh<B> {
     /// beyond the roster's [horizon](crate::Roster::with_horizon) wait, and no height above it is ever
     /// closed.
     ///
-    /// No third of the producers can push blocks out with heights that are not named.
-    /// A rise of up to 64 names all that it
-    /// covers, and a greater one only its end. A lower position than the last names its height.
+    /// No third of the producers can push blocks out with heights that are not named. A position names
+    /// its own height, even if it is lower than the last. Where the producers are trusted, or one has a
+    /// term to itself, a rise of up to 64 also names all that it covers.
     ///
     /// A host that does not know yet should say 0. Until it has caught up, the node fetches by what
     /// the producers' hosts have said.
     pub fn set_position(&mut self, now: Time, height: Height) {
-        if self.table.set_position(height) {
+        self.set_position_from(now, height, height);
+    }
+
+    /// Like [`set_position`](Self::set_position), for a host that reports in batches. It also names each
+    /// lower height `from` one on.
+    pub fn set_position_from(&mut self, now: Time, from: Height, height: Height) {
+        if self.table.set_position_from(from, height) {
             self.reconsider_headers(now);
         }
         self.follow_table(now);

@@ -41,9 +41,20 @@ struct OneHeight {
     height: u64,
 }
 
+#[derive(Deserialize)]
+struct Position {
+    height: u64,
+    from: Option<u64>,
+}
+
 /// `PUT /v1/position`
 pub async fn set_position(State(context): Ctx, body: Body) -> Result<StatusCode, Refusal> {
-    let noted = context.node.set_position(parse::<OneHeight>(body)?.height);
+    let Position { height, from } = parse(body)?;
+    let from = from.unwrap_or(height);
+    if from > height {
+        return Err(bad_body(format!("`from` is {from}, which is above the `height` {height}")));
+    }
+    let noted = context.node.set_position_from(from, height);
     timeout(SYNC_PATIENCE, noted).await.map_err(|_| {
         let message = "the position counts, but the disk has not noted that positions are given; put it again";
         Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "slow_disk", message)

@@ -6,7 +6,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use rhizome_node::{Layout, Schedule, SlotClock, Standing};
 
+use crate::commands::text;
 use crate::network::{Network, Node, block, eventually};
+use crate::python::{lacks_python, script};
 
 /// Nodes 0 and 1 take turns, and keep four blocks. A `PUT` does not wait for copies.
 fn two_producers(clock: Option<SlotClock>) -> Network {
@@ -53,6 +55,37 @@ fn future_turns_wait_until_the_client_says_that_they_are_near() {
     relay.await_blocks([1000, 1006]);
     relay.block(1008).assert_error(404, "not_found");
     relay.request("PUT", "/v1/position", &[], b"990").assert_error(400, "bad_body");
+}
+
+/// Only blocks at named heights push older ones out of a window of four.
+#[test]
+fn a_position_names_the_heights_before_it_only_with_from() {
+    let network = two_producers(None);
+    let (producer, relay) = (&network.nodes[0], &network.nodes[2]);
+    network.nodes.iter().for_each(|node| set_position(node, 0));
+    for height in (1..=11).step_by(2) {
+        assert_eq!(producer.publish(height, &block(height)).status, 201);
+    }
+    relay.await_blocks((1..=11).step_by(2));
+    set_position(relay, 12);
+    // Time enough for those to push older heights out.
+    sleep(Duration::from_secs(3));
+    assert_eq!(relay.block(1).status, 200, "blocks at heights that nobody has named count");
+
+    let put = |body: &str| relay.request("PUT", "/v1/position", &[], body.as_bytes());
+    for bad in [r#"{"height": 12, "from": 13}"#, r#"{"height": 12, "from": -1}"#, r#"{"from": 1}"#]
+    {
+        put(bad).assert_error(400, "bad_body");
+    }
+    if lacks_python() {
+        assert_eq!(put(r#"{"height": 12, "from": 1}"#).status, 204);
+    } else {
+        let source =
+            "import client, sys; client.Node(sys.argv[3], sys.argv[4]).set_position(12, from_=1)";
+        text(script(source, &network).arg(relay.bearer().trim_start_matches("Bearer ")));
+    }
+    eventually("the oldest is pruned", || (relay.block(1).status == 410).then_some(()));
+    assert_eq!((position(relay), relay.block(5).status), (Some(12), 200));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use rhizome_mesh::{BlockName, Height, Pin, Time, WithoutPosition};
+use rhizome_mesh::{BlockName, Pin, Time, WithoutPosition};
 
 use super::clients::{Client, Confirmed};
 use super::drafts::{Draft, Edition, Press};
@@ -230,7 +230,7 @@ impl Story {
 
     /// Where the roster needs a position, each host follows its own node's deliveries.
     fn give_position(&mut self, node: usize) {
-        let (this, now) = (&self.net.nodes[node], self.net.now);
+        let this = &self.net.nodes[node];
         let newest = this.disk.delivered.keys().next_back().copied().unwrap_or(0);
         let position = if self.is_wide() {
             self.wide_position(node, newest)
@@ -241,7 +241,7 @@ impl Story {
         if let Some(position) = position
             && self.clients[node].position.replace(position) != Some(position)
         {
-            self.net.mesh(node).set_position(now, Height(position));
+            self.net.report(node, position);
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use rhizome_mesh::{Height, Positions, Time, WithoutPosition};
+use rhizome_mesh::{Positions, Time, WithoutPosition};
 
 use super::Trouble;
 use crate::roster_mixes::Seen;
@@ -54,7 +54,7 @@ impl Story {
             Some(last) if self.dice.random() => {
                 let lower = self.dice.random_range(0..=last);
                 self.log(format_args!("the position of {node} falls to {lower}"));
-                self.net.mesh(node).set_position(now, Height(lower));
+                self.net.report(node, lower);
             }
             None if self.dice.random_bool(0.2) => {
                 self.log(format_args!("all hosts give positions, and those that gave none say 0"));
