@@ -8,6 +8,7 @@
 //! - An inquiry begins only for heights that keep the polls from agreeing, so a dud that nobody holds costs nothing.
 //! - The first header gives way only if over half name other blocks. Otherwise a rival comes as one does that the
 //!   host has asked for, and gets no receipt.
+//! - A delivered block whose file is lost is sought once before another block ends the wait at its height.
 //! - A rival is sought only once over half have answered, so a node that is cut off with a loser does not take it.
 //! - A pin's rival is no vote. It is sought only after the first header's block, and never takes that header's place.
 //! - A cancel or the judge refuses one block. That ends the wait at a height only if over half hold refused ones, so
@@ -48,6 +49,7 @@ struct Inquiry {
     tried: BTreeSet<BlockHash>,
     /// How many blocks have been sought for a [lead](Rechecks::leads).
     leads_tried: usize,
+    has_sought_lost_file: bool,
     failures: u32,
     retry_at: Time,
 }
@@ -145,7 +147,7 @@ impl Inquiries {
             let own = Holdings { table, gate };
             let choice = rechecks::choose(lead, inquiry.leads_tried, &own, &self.canvasses, polls)?;
             inquiry.leads_tried += 1;
-            inquiry.aim_at(now, choice, table, gate).then_some(choice.0)
+            inquiry.aim_at(now, choice, table, gate)
         };
         self.rechecks.leads(now).filter_map(begin).take(room).collect()
     }
@@ -166,8 +168,7 @@ impl Inquiries {
             let inquiry = Some(self.by_height.entry(height).or_default())
                 .filter(|inquiry| inquiry.is_due(now) && !hashes.is_empty())?;
             let hash = hashes[inquiry.failures as usize % hashes.len()];
-            let name = BlockName { height, hash };
-            inquiry.aim_at(now, (name, hash == likeliest), table, gate).then_some(name)
+            inquiry.aim_at(now, (BlockName { height, hash }, hash == likeliest), table, gate)
         };
         named.into_iter().filter_map(begin).take(room).collect()
     }
@@ -237,8 +238,8 @@ impl Inquiries {
                 // Other heights go first, but the next member to list this one is asked without a backoff.
                 inquiry.failures += 1;
                 inquiry.tried.clear();
-            } else if inquiry.aim_at(now, (name, is_outvoted), table, gate) {
-                inquiry.tried.insert(hash);
+            } else if let Some(name) = inquiry.aim_at(now, (name, is_outvoted), table, gate) {
+                inquiry.tried.insert(name.hash);
                 sought.push(name);
             }
             false
@@ -258,21 +259,41 @@ impl Inquiry {
         self.failures += 1;
     }
 
-    /// Returns whether to search for the block. See [`Table::aim_at`].
+    /// Gives the block to search for, if any. See [`Table::aim_at`].
     fn aim_at(
         &mut self,
         now: Time,
         (name, is_outvoted): (BlockName, bool),
         table: &mut Table,
         gate: &mut Gate,
-    ) -> bool {
-        let is_unheard = table.lacks(name.height) && gate.may_admit(name.height).is_none();
-        if table.lacks(name.height) && !is_unheard {
-            gate.handle_named(name.height, is_refused(name, table, gate));
+    ) -> Option<BlockName> {
+        let height = name.height;
+        self.sought = match table.listed(height) {
+            // The lost block may be the confirmed one, whatever most members have delivered.
+            Some(entry)
+                if entry.is_delivered && entry.is_lacking() && !self.has_sought_lost_file =>
+            {
+                self.has_sought_lost_file = true;
+                Some(entry.header.hash())
+            }
+            Some(_) => table.aim_at(name, is_outvoted).then_some(name.hash),
+            None if !table.lacks(height) => None,
+            None => self.needs_header(now, name, table, gate).then_some(name.hash),
+        };
+        self.sought.map(|hash| BlockName { height, hash })
+    }
+
+    /// Takes in the block that members name at a height that lists no header. Returns whether only a search can show
+    /// its header to the judge: a neighbour shows just the one that it lists itself.
+    fn needs_header(&mut self, now: Time, name: BlockName, table: &Table, gate: &mut Gate) -> bool {
+        let Some(may_admit) = gate.may_admit(name.height) else { return true };
+        let is_refused = is_refused(name, table, gate);
+        gate.handle_named(name.height, is_refused);
+        let is_unheard = !may_admit && !is_refused;
+        if !is_unheard {
             self.fail(now);
         }
-        self.sought = (is_unheard || table.aim_at(name, is_outvoted)).then_some(name.hash);
-        self.sought.is_some()
+        is_unheard
     }
 
     /// The block to seek at a height, if the answers so far are enough to tell.

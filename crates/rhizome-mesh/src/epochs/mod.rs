@@ -13,7 +13,7 @@
 //! | Step | When |
 //! |---|---|
 //! | Founding | Over two thirds of the wished weight share the wish, unless a third of the members asked know of another epoch. A roster's `genesis` names the only epoch that may be founded. |
-//! | Moving on | A quorum in office and a quorum of the wished set share the wish. A newcomer counts once it has caught up. |
+//! | Moving on | A quorum in office and a quorum of the wished set share the wish. A newcomer counts once it has caught up, or can no longer do so. |
 //! | Following | A third of the node's witnesses or of its wished set name a later epoch, or of their predecessors during the handover. So newcomers that would be a quorum must first join without stake. A node that has lost its disk also takes its [bearings]. |
 //! | Taking office | The witness has copied from a quorum of the old ones, or from a third of those in office. After an empty disk it needs sound witnesses that meet every quorum, and most of the others. Empty disks begin an epoch only if the roster has no `genesis`, or an open one. |
 //! | Returning | After any start, a witness in office gives no receipt and no vote until it has copied from most of the others. It goes on asking about blocks that those leave in doubt. |
@@ -629,7 +629,13 @@ impl Epochs {
             let serves = self.those(now, |post| post.has_taken_office() || has_moved(post));
             // A newcomer first catches up while the old witnesses serve. With an empty disk it might never take office.
             let is_fit = self.those(now, |post| post.phase != Phase::Empty || has_moved(post));
-            wish.is_quorum(|member| is_willing(member) && is_fit(member))
+            let is_behind = |key: &PublicKey| !next.predecessors.contains(key) && !is_fit(key);
+            // It cannot once those that have moved on leave the old ones no quorum. A liar can feign that, so it then
+            // counts only among enough others from whom it can copy. See `prototypes/stranded_model.py`.
+            let stays = self.those(now, |post| post.epoch == own.epoch && post.has_taken_office());
+            let is_stranded = !next.predecessors.is_quorum(stays) && !wish.is_third(is_behind);
+            let counts = |member: &PublicKey| is_fit(member) || is_stranded && is_behind(member);
+            wish.is_quorum(|member| is_willing(member) && counts(member))
                 && next.predecessors.is_quorum(|member| is_willing(member) && serves(member))
         };
         is_agreed.then(|| next.clone())

@@ -174,8 +174,10 @@ impl Sources<'_> {
         let has_answered = self.those(votes, |post| epoch.is_named_by(post));
         let is_contradicted = self.candidate.answered().is_third(|key| {
             let post = &posts[key];
+            // Only a liar claims an office in an epoch of which it is no witness.
+            let serves = post.epoch == epoch.digest() && epoch.witnesses.contains(key);
             post.number > epoch.number && post.phase != Phase::Empty
-                || post.epoch == epoch.digest() && has_begun(post) && !has_answered(key)
+                || serves && has_begun(post) && !has_answered(key)
         });
         // Any witness of a refounding may be the last to have the old chain's blocks.
         let has_survivors = !epoch.is_founding()

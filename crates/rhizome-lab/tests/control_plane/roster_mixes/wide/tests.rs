@@ -32,25 +32,19 @@ fn long_histories_amid_judges_and_failing_disks_keep_the_promises() {
     findings.assert_seen(&LEAST);
 }
 
-/// Open: see `journal/bugs/follower-stalls-behind-a-short-window.md`.
 #[test]
-#[should_panic = "found Stall"]
 fn a_follower_that_has_lost_files_behind_a_short_window_gets_ready() {
     let findings = play([Plot::wide(100_161)].into_iter(), None);
     assert!(!findings.breaches.contains_key(&Breach::Stall), "found Stall");
 }
 
-/// Open: see `journal/bugs/fresh-wide-histories-stall.md`.
 #[test]
-#[should_panic = "found Stall"]
 fn a_refounding_amid_judges_and_failing_disks_ends() {
     let findings = play([Plot::wide(203_277)].into_iter(), None);
     assert!(!findings.breaches.contains_key(&Breach::Stall), "found Stall");
 }
 
-/// Open: see `journal/bugs/fresh-wide-histories-stall.md`.
 #[test]
-#[should_panic = "found ReadyWithoutFile"]
 fn a_node_that_restarts_without_its_files_is_not_ready_before_it_has_them() {
     let findings = play([Plot::wide(200_168)].into_iter(), None);
     assert!(!findings.breaches.contains_key(&Breach::ReadyWithoutFile), "found ReadyWithoutFile");
