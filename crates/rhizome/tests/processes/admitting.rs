@@ -74,6 +74,27 @@ fn admit_replaces_an_entrys_salt_and_leaves_the_roster_alone_if_it_refuses() {
     assert!(all.len() == 3 && all.is_superset(&first_salts));
 }
 
+#[test]
+fn admit_takes_no_stake_on_the_word_of_an_entry() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, path) = (dir.path(), dir.path().join("roster.toml"));
+    fs::write(&path, "network = \"ours\"\n").unwrap();
+    for (name, flags, claim) in
+        [("a", "1 --producer", ""), ("b", "2", "stake = 0\n"), ("c", "3", "stake = 1000000\n")]
+    {
+        let entry = run(dir, &format!("keygen --out {name}.key --address 127.0.0.1:{flags}"));
+        fs::write(dir.join(name), [&entry.stdout, claim.as_bytes()].concat()).unwrap();
+    }
+    let admit = |entries: &str| run(dir, &format!("roster admit --roster roster.toml {entries}"));
+    let said = String::from_utf8(admit("a b c").stderr).unwrap();
+    assert!(said.contains("c claims a stake of 1000000") && said.contains("`--stake`"), "{said}");
+    assert_eq!(fs::read_to_string(&path).unwrap(), "network = \"ours\"\n");
+
+    assert!(admit("a b").status.success() && admit("--stake 7 c").status.success());
+    let roster = read_roster(&path);
+    assert_eq!(Vec::from_iter(roster.ids().map(|id| roster.member(id).stake)), [1, 0, 7]);
+}
+
 /// The winners of the first member's four slots that go by lot alone.
 fn by_lot(roster: &Roster) -> Vec<Member> {
     let mut ids = Vec::from_iter(roster.ids().skip(1));

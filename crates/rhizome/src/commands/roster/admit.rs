@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, bail};
 use rhizome_mesh::Member;
 use serde::Deserialize;
 
@@ -21,7 +21,7 @@ pub struct Args {
     /// The roster file. It need not have members yet.
     #[arg(long, value_name = "FILE")]
     roster: PathBuf,
-    /// The stake of each, in place of any that its entry claims. With 0 it is no witness.
+    /// The stake of each. With 0 it is no witness. An entry that claims more than the usual 1 is refused without this.
     #[arg(long, value_name = "N")]
     stake: Option<u64>,
     /// Files with entries, as `rhizome keygen` prints them.
@@ -43,6 +43,16 @@ pub fn run(Args { roster: path, stake, entries }: Args) -> anyhow::Result<ExitCo
         let Entries { member } = toml::from_str(&read(file)?).map_err(|error| {
             anyhow!("{} is no entry: {}", file.display(), error.message().replace('\n', " "))
         })?;
+        if stake.is_none()
+            && let Some(entry) = member.iter().find(|entry| entry.stake > Member::DEFAULT_STAKE)
+        {
+            bail!(
+                "{} claims a stake of {} for {}; give the stake that this member is to have with `--stake`",
+                file.display(),
+                entry.stake,
+                entry.key
+            );
+        }
         newcomers.extend(member.into_iter().map(|entry| Member {
             salt: rand::random(),
             stake: stake.unwrap_or(entry.stake),
