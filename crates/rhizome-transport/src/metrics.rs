@@ -17,7 +17,7 @@ use prometheus_client::metrics::{MetricType, TypedMetric};
 use prometheus_client::registry::Registry;
 use rhizome_link::Dropped;
 use rhizome_mesh::votes::VoteCounters;
-use rhizome_mesh::{Counters, PeerStatus};
+use rhizome_mesh::{Counters, PeerStatus, Standing};
 use rhizome_net::{DropMeter, SocketCounters};
 
 use crate::sans_io::Vitals;
@@ -282,8 +282,13 @@ impl Snapshot {
     }
 
     fn neighbours(&self, page: &mut Page) -> fmt::Result {
+        // Metrics are shared and stored far more widely than the settings, which alone may know where a hidden node is.
+        let label = |peer: &PeerStatus| match peer.standing {
+            Standing::Public => peer.address.to_string(),
+            Standing::Hidden | Standing::Follower => peer.key.clone(),
+        };
         let mut each = |name, help, value: fn(&PeerStatus) -> f32| {
-            let values = self.peers.neighbours.iter().map(|peer| (peer.address, value(peer)));
+            let values = self.peers.neighbours.iter().map(|peer| (label(peer), value(peer)));
             page.family(name, help, "address", values, ConstGauge::new)
         };
         each("neighbour_rtt_seconds", "The smoothed round trip to a neighbour.", |peer| peer.rtt_ms / 1e3)?;

@@ -96,6 +96,26 @@ fn assert_either_sentry_suffices(mut network: Network, keeps_a_quorum: bool) {
 }
 
 #[test]
+fn a_sentrys_metrics_name_hidden_members_and_followers_by_their_keys() {
+    let network = Network::laid_out(4, |layout| {
+        place(layout, 2, Standing::Hidden, &[1]);
+        place(layout, 3, Standing::Follower, &[1]);
+    });
+    let network = network.start();
+    let [producer, sentry, hidden @ ..] = &network.nodes[..] else { unreachable!() };
+    for other in hidden.iter().chain([producer]) {
+        eventually("the sentry has its link", || peer(sentry, other));
+    }
+    let metrics = String::from_utf8(sentry.get("/metrics").body).unwrap();
+    let series = |label: String| format!("rhizome_neighbour_rtt_seconds{{address=\"{label}\"}}");
+    assert!(metrics.contains(&series(producer.address.to_string())), "{metrics}");
+    for node in hidden {
+        assert!(!metrics.contains(&node.address.to_string()), "it shows a hidden address");
+        assert!(metrics.contains(&series(node.files.key.to_string())), "{metrics}");
+    }
+}
+
+#[test]
 fn a_hidden_member_neither_probes_nor_answers_a_member_that_it_does_not_pin() {
     let mut network = Network::laid_out(3, |layout| place(layout, 2, Standing::Hidden, &[1]));
     let [producer, sentry, hidden] = &mut network.nodes[..] else { unreachable!() };
