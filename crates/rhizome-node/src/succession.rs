@@ -12,6 +12,9 @@ use rhizome_mesh::{Epoch, Genesis, Member, PublicKey, Roster, saved_epoch};
 use crate::ConfigError;
 use crate::store::{Ledger, Outline};
 
+/// Of three, the two that are left cannot show that a restarted one's disk is not an old one.
+const FEWEST_WITNESSES: usize = 4;
+
 /// How far a node's last roster and its epoch can be taken for the network's.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Knowledge {
@@ -98,7 +101,7 @@ pub(crate) fn check(last: &Outline, next: &Roster, past: &Past<'_>) -> Result<()
     }
 }
 
-/// What a roster says of the witnesses and has no effect, at a node with this epoch.
+/// What a roster says of the witnesses that is fragile or has no effect, at a node with this epoch.
 pub(crate) fn warnings(roster: &Roster, epoch: Option<Descent>) -> Vec<String> {
     let mut warnings = Vec::new();
     for member in roster.ids().map(|id| roster.member(id)) {
@@ -122,6 +125,13 @@ pub(crate) fn warnings(roster: &Roster, epoch: Option<Descent>) -> Vec<String> {
         for listed in strangers {
             warnings.push(format!("the witness {listed} is not a member, and so {outcome}"));
         }
+    }
+    let last_heights = roster.producers().iter().map(|&id| *roster.member(id).term().end());
+    let count = roster.wish(last_heights.max().unwrap_or(u64::MAX)).len();
+    if roster.has_epochs() && roster.len() > 1 && count < FEWEST_WITNESSES {
+        warnings.push(format!(
+            "the roster has {count} of the {FEWEST_WITNESSES} witnesses that it takes to go on confirming blocks through restarts while one is down; give more public members a stake"
+        ));
     }
     if let Some((line, epoch)) = roster.genesis().zip(epoch).filter(|_| roster.has_epochs()) {
         let mut heights = roster.terms().edges().chain([line.above.saturating_add(1)]);

@@ -13,6 +13,7 @@ use crate::epochs::{await_epoch, await_status};
 use crate::membership::{laid_out, reload, roster, roster_file, start_with};
 use crate::network::{Network, Node, rhizome};
 
+const TOO_FEW: &str = "witnesses that it takes to go on confirming";
 const ALL: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
 
 fn check(node: &Node) -> Command {
@@ -250,7 +251,9 @@ fn config_check_warns_of_lists_and_stakes_that_count_for_nothing() {
     members[0].witnesses = keys[2..].to_vec();
     assert!(said(&members, &[0, 1, 2, 3, 4]).contains(&ignored));
     members[1].witnesses = keys[2..].to_vec();
-    assert!(!said(&members, &[0, 1, 2, 3, 4]).contains("witness"));
+    let of_three = said(&members, &[0, 1, 2, 3, 4]);
+    let of_witnesses = Vec::from_iter(of_three.lines().filter(|line| line.contains("witness")));
+    assert!(matches!(of_witnesses[..], [only] if only.contains(TOO_FEW)), "{of_three}");
     let left_out = format!("the witness {} is not a member, and so is left out", keys[4]);
     assert_eq!(said(&members, &[0, 1, 2, 3]).matches(&left_out).count(), 1);
 
@@ -259,4 +262,16 @@ fn config_check_warns_of_lists_and_stakes_that_count_for_nothing() {
     assert!(hidden.contains(&ignored) && !hidden.contains("`stake`"), "{hidden}");
     members[4].stake = 5;
     assert!(said(&members, &[0, 1, 2, 3, 4]).contains(&format!("the `stake` of {}", keys[4])));
+}
+
+#[test]
+fn config_check_warns_below_four_witnesses() {
+    let (network, mut members) = laid_out(4, |_| {});
+    let warns = |members: &[Member]| {
+        let roster = roster(Schedule::Any, members, &ALL[..members.len()]);
+        warnings(&network.nodes[0], &roster).contains(TOO_FEW)
+    };
+    assert_eq!([1, 2, 3, 4].map(|count| warns(&members[..count])), [false, true, true, false]);
+    members[3].stake = 0;
+    assert!(warns(&members));
 }
