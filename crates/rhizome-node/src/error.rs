@@ -113,6 +113,11 @@ pub enum ConfigError {
         "cannot read {0}, the roster that a client last gave this node: {1}; put the present roster in the roster file, and delete this one"
     )]
     GivenRoster(PathBuf, io::Error),
+    /// The roster file has been edited while a client's roster is in force, and says something else.
+    #[error(
+        "the roster file has been edited, but the node keeps the roster that a client gave, which may be newer; undo the edit and make the change through the client, or run `rhizome reload --replace --dry-run` to see what the file would change, and then `rhizome reload --replace`"
+    )]
+    EditedFile,
     /// The key, the roster, the pins or a number cannot be used.
     #[error(transparent)]
     Transport(#[from] rhizome_transport::ConfigError),

@@ -22,11 +22,14 @@ pub struct ReloadOptions {
     // `rhizome reload` says why this is off.
     /// Takes the roster even if it [disowns](crate::ConfigError::Disowning) blocks. Nodes that lack those report gaps.
     pub disown: bool,
+    // `rhizome reload` says why this is off.
+    /// A reload takes the roster file even in place of a roster that was [given](Node::give_roster).
+    pub replace: bool,
     /// Only says what would change, or why the roster would be refused.
     pub dry_run: bool,
 }
 
-const DISOWNING: ReloadOptions = ReloadOptions { disown: true, dry_run: false };
+const DISOWNING: ReloadOptions = ReloadOptions { disown: true, replace: false, dry_run: false };
 
 struct Change {
     roster: Option<Roster>,
@@ -49,7 +52,7 @@ impl Node {
 
     /// Reads the roster file and the pins of the settings file again, and changes to both or neither.
     /// It refuses a roster that [disowns](crate::ConfigError::Disowning) blocks which the node holds.
-    /// A roster that was [given](Self::give_roster) since the file's last edit stays.
+    /// A roster that was [given](Self::give_roster) stays, and a file that has been edited since is [refused](ConfigError::EditedFile).
     pub async fn reload(&self) -> Result<Reloaded, ReloadError> {
         self.reload_with(ReloadOptions::default()).await
     }
@@ -66,16 +69,20 @@ impl Node {
         let pins_file = self.0.pins_file.clone();
         let read = move || {
             let pins = pins_file.map(Settings::read).transpose()?.map(|settings| settings.pins);
-            let (roster, source) = files.read()?;
-            let given =
-                if source == RosterSource::EditedFile { Given::Forget } else { Given::Leave };
+            let (roster, given) = match files.read()? {
+                (roster, RosterSource::Operator) => (roster, Given::Leave),
+                (roster, RosterSource::EditedFile) => (roster, Given::Forget),
+                _ if options.replace => (files.read_file()?, Given::Forget),
+                (roster, RosterSource::Client) => (roster, Given::Leave),
+                (_, RosterSource::ClientDespiteEdit) => return Err(ConfigError::EditedFile.into()),
+            };
             Ok(Change { roster: Some(roster), pins, given })
         };
         self.install(aside(read).await?, options).await
     }
 
     /// Changes to the roster in these bytes of a roster file, as `PUT /v1/roster` does. The data directory keeps it, and
-    /// every start and reload takes it until the roster file is edited.
+    /// every start and reload takes it until the operator [replaces](ReloadOptions::replace) it.
     ///
     /// If the future is dropped early, the roster may be saved for the next start and not be in force.
     pub async fn give_roster(

@@ -1,4 +1,7 @@
-//! Which roster a start or a reload takes: the file's, or one that a client has given since the file was last edited.
+//! Which roster a start or a reload takes: the file's, or one that a client has given.
+//!
+//! The file of a node whose client gives rosters may be years old, and an edit of one address must not bring its
+//! validators back. So a given roster stays until the file says the same, or the operator asks to replace it.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -16,7 +19,9 @@ pub enum RosterSource {
     Operator,
     /// A client gave it, and the data directory keeps it.
     Client,
-    /// The roster file, which has been edited since a client gave another roster.
+    /// The same, although the roster file has been edited since. The edit [waits](ConfigError::EditedFile).
+    ClientDespiteEdit,
+    /// The roster file, which takes the place of a roster that a client gave.
     EditedFile,
 }
 
@@ -29,14 +34,25 @@ pub(crate) struct RosterFiles {
 impl RosterFiles {
     pub fn read(&self) -> Result<(Roster, RosterSource), ConfigError> {
         let (bytes, given_path) = (self.bytes()?, self.data_dir.join(GivenRoster::FILE));
-        match GivenRoster::read(&Directory::unlocked(&self.data_dir)) {
-            Ok(Some(given)) if given.replaces.is_of(&bytes) => {
-                Ok((parse_given(&given_path, &given.text)?, RosterSource::Client))
-            }
-            Ok(Some(_)) => Ok((parse(&self.file, &bytes)?, RosterSource::EditedFile)),
-            Ok(None) => Ok((parse(&self.file, &bytes)?, RosterSource::Operator)),
-            Err(error) => Err(ConfigError::GivenRoster(given_path, error)),
-        }
+        let given = GivenRoster::read(&Directory::unlocked(&self.data_dir))
+            .map_err(|error| ConfigError::GivenRoster(given_path.clone(), error))?;
+        let Some(GivenRoster { replaces, text }) = given else {
+            return Ok((parse(&self.file, &bytes)?, RosterSource::Operator));
+        };
+        let given = parse_given(&given_path, &text)?;
+        let source = if replaces.is_of(&bytes) {
+            RosterSource::Client
+        } else if parse(&self.file, &bytes)? == given {
+            RosterSource::EditedFile
+        } else {
+            RosterSource::ClientDespiteEdit
+        };
+        Ok((given, source))
+    }
+
+    /// The file's roster, whatever a client has given.
+    pub fn read_file(&self) -> Result<Roster, ConfigError> {
+        parse(&self.file, &self.bytes()?)
     }
 
     /// Like [`read`](Self::read), but a user who may not enter the data directory gets the file's roster. Such a user
@@ -48,7 +64,7 @@ impl RosterFiles {
                 if is_denied(&error)
                     && fs::read_dir(&self.data_dir).as_ref().is_err_and(is_denied) =>
             {
-                Ok((parse(&self.file, &self.bytes()?)?, RosterSource::Operator))
+                Ok((self.read_file()?, RosterSource::Operator))
             }
             result => result,
         }
@@ -80,7 +96,7 @@ fn parse_given(path: &Path, text: &str) -> Result<Roster, ConfigError> {
 /// The edited file may come into force only after this. Otherwise undoing the edit would bring the given roster back.
 pub(crate) fn forget_given_roster(store: &Store) -> Result<(), SaveError> {
     GivenRoster::remove(store.disk())?;
-    tracing::warn!("the roster file has been edited, so it replaces the roster that a client gave");
+    tracing::warn!("the roster file replaces the roster that a client gave");
     Ok(())
 }
 

@@ -168,6 +168,9 @@ impl From<ReloadError> for Refusal {
             ReloadError::Config(ConfigError::Disowning { .. }) => {
                 Self::new(StatusCode::UNPROCESSABLE_ENTITY, "disowning", error)
             }
+            ReloadError::Config(ConfigError::EditedFile) => {
+                Self::new(StatusCode::UNPROCESSABLE_ENTITY, "edited_file", error)
+            }
             ReloadError::Disk(_) => Self::new(StatusCode::INSUFFICIENT_STORAGE, "disk", error),
             ReloadError::InDoubt(_) => {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, "in_doubt", error)

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use rhizome_mesh::{Offer, WithoutPosition};
 use rhizome_node::sans_io::MAX_EXTRA_BLOCKS;
 use rhizome_node::{
-    Config, OpenError, RosterSource, Settings, SmallBuffers, Standing, StartError,
+    Config, ConfigError, OpenError, RosterSource, Settings, SmallBuffers, Standing, StartError,
     UnreachableMembers,
 };
 
@@ -61,15 +61,12 @@ pub fn run(Args { action: Action::Check { options, disown } }: Args) -> anyhow::
         roster.producers().len(),
     )?;
     match config.roster_source {
-        RosterSource::Operator => {}
+        RosterSource::Operator | RosterSource::EditedFile => {}
         RosterSource::Client => writeln!(
             stdout(),
-            "# A client gave that roster. It outranks the roster file until the file is edited."
+            "# A client gave that roster. It outranks the roster file until `rhizome reload --replace`."
         )?,
-        RosterSource::EditedFile => writeln!(
-            stderr(),
-            "warning: the roster file has been edited, and will replace the roster that a client gave"
-        )?,
+        RosterSource::ClientDespiteEdit => return Err(ConfigError::EditedFile.into()),
     }
     let (version, Offer { oldest, newest, .. }) = (env!("CARGO_PKG_VERSION"), Offer::CURRENT);
     writeln!(stdout(), "# Release {version} links by protocol versions {oldest} to {newest}.")?;

@@ -22,16 +22,22 @@ pub struct Args {
     /// Reload although the roster disowns blocks that the node holds. Nodes that lack those can never fetch them.
     #[arg(long)]
     disown: bool,
+    // This is the way out when a client has given a wrong roster. It is off because the file may be long out of date, and
+    // would take the node back to old validators. Give it for the one reload that is to overrule the client. There is no
+    // gain to measure. See journal/safe-defaults.md.
+    /// Take the roster file in place of a roster that a client has given.
+    #[arg(long)]
+    replace: bool,
     /// Only say what would change, or why the node would refuse.
     #[arg(long)]
     dry_run: bool,
 }
 
-pub fn run(Args { client, disown, dry_run }: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { client, disown, replace, dry_run }: Args) -> anyhow::Result<ExitCode> {
     if dry_run {
         check_knows_dry_runs(&client)?;
     }
-    let options = [(disown, "disown=true"), (dry_run, "dry_run=true")];
+    let options = [(disown, "disown=true"), (replace, "replace=true"), (dry_run, "dry_run=true")];
     let query = Vec::from_iter(options.iter().filter(|(is_on, _)| *is_on).map(|(_, text)| *text));
     let path = format!("/v1/roster/reload?{}", query.join("&"));
     print(&mut stdout(), &client.post(&path)?)?;

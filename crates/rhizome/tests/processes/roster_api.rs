@@ -11,7 +11,7 @@ use serde_json::json;
 use crate::bad_input::assert_refused;
 use crate::commands::{client, text};
 use crate::membership::{laid_out, reload, roster, roster_file, start_with};
-use crate::network::{Answer, Network, Node, edit, eventually};
+use crate::network::{Answer, Network, Node, edit, eventually, rhizome};
 
 /// The first `running` of `nodes` are the members, and are ready.
 fn started(nodes: usize, running: usize) -> (Network, Vec<Member>) {
@@ -144,29 +144,62 @@ fn a_refused_roster_changes_nothing_and_a_dry_run_gives_the_same_reason() {
 }
 
 #[test]
-fn a_roster_that_was_put_outranks_the_file_until_that_is_edited() {
+fn a_roster_that_was_put_outranks_the_file_until_the_operator_replaces_it() {
     let (mut network, members) = started(1, 1);
     let node = &mut network.nodes[0];
     let [given, edited] = ["given", "edited"].map(|name| all(&[named(&members[0], name)]));
     let from_windows = |roster: &Roster| {
         format!("\u{feff}# Our validators\n{}\n", roster.to_toml()).replace('\n', "\r\n")
     };
-    for by_reload in [true, false] {
+    let roster_error = |node: &Node| node.get("/v1/status").json()["roster_error"].take();
+    let advice = "rhizome reload --replace";
+    for by_restart in [true, false] {
         assert_eq!(put(node, "", from_windows(&given)).status, 200);
         fs::write(roster_file(node), from_windows(&all(&members))).unwrap();
         text(&mut client(node, &["reload"]));
         assert!(in_force(node) == given && after_restart(node) == given);
+        assert!(roster_error(node).is_null());
 
-        if by_reload {
-            reload(node, &edited);
-        } else {
-            fs::write(roster_file(node), from_windows(&edited)).unwrap();
+        fs::write(roster_file(node), from_windows(&edited)).unwrap();
+        assert_refused(rhizome(["config", "check", "--config"]).arg(&node.files.config), advice);
+        if by_restart {
             after_restart(node);
+        } else {
+            node.request("POST", "/v1/roster/reload", &[], b"").assert_error(422, "edited_file");
         }
-        assert_eq!(in_force(node), edited);
+        assert_eq!(in_force(node), given, "an edit has dropped the roster that was put");
+        assert!(roster_error(node).as_str().unwrap().contains(advice));
+        let said = text(&mut client(node, &["reload", "--replace", "--dry-run"]));
+        assert!(said.contains("name from \"given\" to \"edited\""), "{said}");
+        assert_eq!(after_restart(node), given);
+
+        text(&mut client(node, &["reload", "--replace"]));
+        assert!(in_force(node) == edited && roster_error(node).is_null());
         fs::write(roster_file(node), all(&members).to_toml()).unwrap();
         assert_eq!(after_restart(node), all(&members), "undoing the edit brings nothing back");
     }
+
+    // A file that has caught up with the client takes over, and may then be edited.
+    for by_restart in [true, false] {
+        assert_eq!(put(node, "", given.to_toml()).status, 200);
+        for roster in [&given, &edited] {
+            if by_restart {
+                fs::write(roster_file(node), from_windows(roster)).unwrap();
+                after_restart(node);
+            } else {
+                reload(node, roster);
+            }
+            assert!(in_force(node) == *roster && roster_error(node).is_null());
+        }
+    }
+
+    // The client's next roster overrules an edit that waits.
+    assert_eq!(put(node, "", given.to_toml()).status, 200);
+    fs::write(roster_file(node), all(&members).to_toml()).unwrap();
+    assert!(after_restart(node) == given && roster_error(node).is_string());
+    assert_eq!(put(node, "", edited.to_toml()).status, 200);
+    assert!(roster_error(node).is_null());
+    assert!(after_restart(node) == edited && roster_error(node).is_null());
 
     assert_eq!(put(node, "", given.to_toml()).status, 200);
     node.kill();
