@@ -183,6 +183,8 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [The checker and fault mixes](fault-mixes.md) | partly superseded | [the checker's excuses](excuses.md), [the watermark](watermark.md) |
 | [The checker's excuses](excuses.md) | current | |
 | [Mixes of changing rosters](roster-mixes.md) | current | |
+| [The stalls of the wide histories](stalls.md) | current | |
+| [Safer defaults for rosters, metrics and positions](safe-defaults.md) | current | |
 | [Stricter tests](stricter-tests.md) | current | |
 | [A second reading of changed tests](second-reading-0.4.md) | current | |
 | [A second reading for 0.5](second-reading-0.5.md) | current | |

@@ -20,7 +20,7 @@ No record had a lost confirmed block, wrong bytes, two 201s or a false 404. Aime
 | Q158, Q162 | [A crash before a ban is synced](bugs/crash-before-a-ban-is-synced.md) |
 | Q227 | [B104](bugs/b104-vote-is-lost-just-after-a-restart.md) |
 
-On `becc1b65` and another seed, Q50, Q62 and Q132 broke too, by accepted blocks that did not reach most nodes. That looks like [B7](bugs/b7-other-producers-push-out-a-block.md), and was not traced.
+On `becc1b65` and another seed, Q50, Q62 and Q132 broke too, by accepted blocks that did not reach most nodes. That looks like [B7](bugs/b7-other-producers-push-out-a-block.md), and was not traced then. [A later run](stalls.md#accepted-blocks-that-did-not-reach-most-nodes) found such blocks abandoned, and none lost.
 
 ## The outside testers' cases
 

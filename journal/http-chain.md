@@ -11,7 +11,7 @@ propose without waiting for receipts, or see a block's producer or any evidence.
 | Keep it in the data directory, and let it always win | An operator's edit and reload would do nothing, which is the way out when a chain has stopped. |
 | Let any reload go back to the file | A reload for the pins, or a stray SIGHUP, would take a validator back to genesis. |
 | Let the newer file win, by time or by bytes | So would a tool that writes the file anew with the date in a comment. |
-| **Keep it with a hash of the file's values** | The roster that was put wins until a value in the file changes. It is deleted then, so that undoing the edit does not bring it back. |
+| **Keep it with a hash of the file's values** | The roster that was put wins until a value in the file changes. It is deleted then, so that undoing the edit does not bring it back. An edit [now needs consent](safe-defaults.md#an-edit-of-an-old-roster-file). |
 
 The order is checks, disk, mesh. A failure before the rename is 507, and one after it is `in_doubt`, as for a block. The request's work is a task of its own,
 or a client that hung up could leave a roster saved and not in force. `members` is flushed first, since a start compares its roster with that file and might refuse two steps at once.

@@ -11,7 +11,6 @@ These are the open and partly fixed bugs, worst first.
 | What you see | What to do |
 |---|---|
 | If a trusted producer [signs over 1,024 wrong, far heights](b1-window-of-far-heights-ends-the-chain.md), or 144 with the largest blocks, nodes without a position prune the confirmed blocks, and no key can go on at the true height. | Disown the key before then, or set `positions = "given"` or a clock. |
-| With a clock, or at most 64 rounds to a height, a hostile producer's [blocks at rounds that never began](b3-unused-rounds-count.md) push confirmed ones out early. | Supply a judge. |
 | Nodes prune their window for far blocks if [their host goes on from a wrong position](b2-far-position-removes-the-guard.md), or if they have none and [over a third of the producers lie](b4-keepers-lead-nodes-astray.md). | Restart nodes that were given a wrong position. Give the true one to every node that matters. |
 | Heights at which a removed producer [has had blocks delivered early](b67-early-blocks-use-up-heights.md) stay used up. | Skip them, and keep the horizon short. |
 | A follower [gets gaps if its pins refuse over a block a second](mb8-follower-lacks-older-refused-blocks.md), and may for refused blocks below the newest 64 if the chain skips heights. | Pin a member that has no judge. |
@@ -32,7 +31,7 @@ These are the open and partly fixed bugs, worst first.
 | [A broken stream's height takes only a block that begins alike](b52-broken-stream-binds-its-height.md). | Keep what you have sent, or leave the height out. |
 | Heights that a sole producer [skips across its restart or a cut](b17-skip-across-a-restart-is-a-gap.md) are a `gap`. | Ask your consensus whether they had blocks. |
 | If [both copies of the log lose a record](b9-both-copies-lose-records.md), cursors are void and a height may be delivered again. | Read again without a cursor. |
-| [A roster that was put is dropped](b12-given-roster-is-dropped.md) after a lost disk, or an edit of the roster file. | Put it again, and keep the file up to date. |
+| [A roster that was put is dropped](b12-given-roster-is-dropped.md) after a lost disk. | Put it again, and keep the file up to date. |
 
 ### Stalls
 
@@ -42,8 +41,6 @@ These are the open and partly fixed bugs, worst first.
 | [A witness with over two thirds of the stake that loses its disk](g6-large-witness-never-returns.md) never takes office again, and nothing is confirmed. | Refound. |
 | A start that disowns blocks of 0.3.0, or of 0.4.0 after a repeated `PUT`, [marks them as abandoned](mc6-confirmed-blocks-are-marked-abandoned.md), and their producer may then sign nothing. | Delete the marks, as `status` says. |
 | [`status` can stay degraded](nc4-status-stays-degraded.md) at a sound node, which holds a recipe up. | Read its reason. |
-| In [a few simulated histories](fresh-wide-histories-stall.md) of many faults and changes of validators, a node or a handover stalls, or a node is ready without a file that it has lost. | No way out was tried. |
-| A follower that has lost files [can stay unready behind a pin with a short window](follower-stalls-behind-a-short-window.md). | Give pins a window as long as their followers'. |
 | A disowned height [gets "ask again" until this node prunes it](b59-ask-again-for-ever.md). | Ask by hash. |
 | [Two of three witnesses stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md), until the third is back. | Have four witnesses. |
 | [A chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md) if the new term begins over 16 of its usual steps after the last block, and beyond the horizon. | Lower the old key's `last_height` to its last block. |
@@ -102,7 +99,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each. Findings that are one bug share a file.
 
-## Open (43)
+## Open (39)
 
 | Bug | Found by |
 |---|---|
@@ -111,12 +108,10 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [B100. Nodes have received over 1.4 times the blocks in six other settings](b100-other-breaches-of-lean.md) | a reading of the journal |
 | [B104. A message that is sent just after its addressee's restart can be lost](b104-vote-is-lost-just-after-a-restart.md) | the project, in 9 of 94,530 messages of an audit |
 | [B115. Some profiles miss their aims](b115-profiles-miss-their-aims.md) | the project's own measurements |
-| [B12. A roster that was put is dropped after a lost disk or an edit of the roster file](b12-given-roster-is-dropped.md) | the project |
 | [B164. A few fresh fault mixes have late blocks](b164-fresh-fault-mixes-are-late.md) | the project's fault mixes |
 | [B17. Heights that a producer skips across its restart are a gap](b17-skip-across-a-restart-is-a-gap.md) | [an audit](storm-gives-needless-gaps.md) |
 | [B174. A very slow disk, or a card that loses only long runs, makes blocks late](b174-slow-disks-and-long-runs.md) | a reading of the journal |
 | [B19. A node that is cut off says "ready" for up to 5 s](b19-ready-outlasts-a-cut.md) | the project's own audits |
-| [B3. Blocks at rounds that never began count towards the window](b3-unused-rounds-count.md) | the project, as [the cost of an earlier fix](c04-skipped-heights-erase-the-window.md) |
 | [B52. A client that has lost a broken stream's bytes cannot fill that height](b52-broken-stream-binds-its-height.md) | the project |
 | [B67. A hostile producer's early blocks use up their heights](b67-early-blocks-use-up-heights.md) | the project, as a documented limit |
 | [B70. Cloned nodes repeat nonces, and some keys live long](b70-limits-of-the-link-keys.md) | the list of known bugs |
@@ -131,8 +126,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A crash before a ban is synced gives the peer another batch](crash-before-a-ban-is-synced.md) | outside review |
 | [A large block from a far holder takes over 3 s by hash](far-large-block-is-late-by-hash.md) | measuring the fix of [C21](c21-false-offers-hide-a-holder.md) |
 | [On a fast line, a node that is short of CPU gets a block only when the load ends](fast-line-outruns-a-slow-node.md) | `scripts/relays.py`, once it kept ten blocks on their way |
-| [A follower that has lost files stays unready behind a pin with a short window](follower-stalls-behind-a-short-window.md) | fresh seeds of the [wide mixes](../roster-mixes.md#wide-histories) |
-| [Fourteen of 5,000 fresh wide histories stall, or are ready without a file](fresh-wide-histories-stall.md) | the [wide mixes](../roster-mixes.md#wide-histories) on the release's code |
 | [G6. After a handover, an emptied witness with over two thirds never returns](g6-large-witness-never-returns.md) | the outside tester of quorums |
 | [G7. Two of three stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md) | the outside tester of quorums |
 | [An image of a running producer can sign an unconfirmed height again](image-of-a-running-producer-signs-again.md) | the project, in the design of [numbered starts](../numbered-starts.md) |
@@ -150,13 +143,14 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (52)
+## Partly fixed (53)
 
 | Bug | Found by |
 |---|---|
 | [Session keys are not wiped](admitted-session-keys-not-wiped.md) | outside review |
 | [B1. A window of far heights erases the chain's blocks](b1-window-of-far-heights-ends-the-chain.md) | the project |
 | [B11. What an upgrade cannot carry over](b11-upgrade-without-directories.md) | the project |
+| [B12. A roster that was put is dropped after a lost disk](b12-given-roster-is-dropped.md) | the project |
 | [B2. A position that is far too high takes away a node's guard](b2-far-position-removes-the-guard.md) | the project, as a documented limit |
 | [B24. A height that the operator gives too low can be signed again](b24-false-word-frees-a-height.md) | the project |
 | [B4. Over a third of the producers, or whoever adds the last key, can lead nodes astray](b4-keepers-lead-nodes-astray.md) | the project, as [the cost of an earlier fix](c05-one-producer-erases-nodes.md) |
@@ -207,7 +201,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 
-## Fixed (493)
+## Fixed (498)
 
 | Bug | Found by |
 |---|---|
@@ -236,6 +230,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [B26. A hidden producer confirms blocks that other members deny](b26-hidden-tier-confirms-what-members-deny.md) | the project, which listed it as a limit |
 | [B28. After a restart a `Transport` signs a second block for a height](b28-transport-signs-again-after-a-restart.md) | the project |
 | [B29. A `first_height` above confirmed blocks hides them from an empty node](b29-first-height-hides-confirmed-blocks.md) | the project, as [the cost of an earlier fix](first-height-above-confirmed-blocks.md) |
+| [B3. Blocks at rounds that never began count towards the window](b3-unused-rounds-count.md) | the project, as [the cost of an earlier fix](c04-skipped-heights-erase-the-window.md) |
 | [B32. A confirmed block is refused once the witnesses have pruned it](b32-old-confirmed-block-is-refused.md) | the project |
 | [B33. Two sides never say `disputed` if one has pruned the height before they meet](b33-dispute-at-a-pruned-height.md) | the project |
 | [B5. A start takes a roster that disowns confirmed blocks](b5-start-disowns-confirmed-blocks.md) | the project, as [the cost of an earlier fix](roster-disowns-blocks.md) |
@@ -306,6 +301,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [Early headers that wait keep a node from asking for those that its position has passed](early-headers-keep-out-passed-ones.md) | a developer, when a test came to fail on its own seed |
 | [A pause just after a node's start is not in its trace, so a test of `explain` fails now and then](early-pause-leaves-no-trace.md) | a developer |
 | [A SIGHUP early in a start ends the node](early-sighup-ends-a-node.md) | a developer |
+| [`roster admit` takes the stake that an entry claims](entry-claims-its-own-stake.md) | an outside tester who played the operators |
 | [`explain` blames a neighbour for a silence that did not happen](explain-blames-a-silence-of-its-own.md) | a tester |
 | [F1. A follower of a follower gets a false 404 by hash](f01-second-tier-denies-a-block.md) | a tester of fetching |
 | [F2. A false 404 by hash after the holder has lost its packets for 0.7 s](f02-short-outage-hides-a-holder.md) | a tester of fetching |
@@ -316,8 +312,10 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A roster whose `first_height` is above confirmed blocks hides them](first-height-above-confirmed-blocks.md) | a tester of the operator's tools |
 | [A producer ringed by sinkholes could wait for ever to judge them](first-hops-that-were-never-judged.md) | `roots_that_claim_what_the_producer_has_not_sent_*`, on a build with [the ledger](../ledger.md) |
 | [A follower never hears of a block that its pin has as a rival](follower-never-hears-of-a-rival.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
+| [A follower that has lost files stays unready behind a pin with a short window](follower-stalls-behind-a-short-window.md) | fresh seeds of the [wide mixes](../roster-mixes.md#wide-histories) |
 | [A member that has only followers stays at 200 Mbit/s](followers-never-move-a-lone-members-rate.md) | [a benchmark of several cores](../cores.md) |
 | [Two followers that pin each other poll without a pause](followers-renew-each-others-polls.md) | a test |
+| [Fourteen of 5,000 fresh wide histories stall, or are ready without a file](fresh-wide-histories-stall.md) | the [wide mixes](../roster-mixes.md#wide-histories) on the release's code |
 | [`fsck` can bring back the note of an earlier clean stop](fsck-brings-back-a-clean-stop.md) | a tester |
 | [G1 = I1. A node is ready without confirmed blocks whose headers wait](g1-waiting-header-excuses-a-block.md) | the outside tester of confirmations and handovers, and the outside tester of the clients |
 | [G10. A follower that was away serves the loser, and never says `disputed`](g10-returning-follower-is-told-of-no-dispute.md) | the outside tester of quorums |
@@ -453,6 +451,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [MD5. With unequal windows, restores in turn deny blocks, confirm a height again and lose blocks](md5-mixed-windows-restores-deny-and-lose-blocks.md) | a tester of [MA3](ma3-restored-witnesses-confirm-a-pruned-height.md)'s fix |
 | [MD6 = MF3. Restores in turn lose the blocks that a probation keeps](md6-restores-lose-what-a-probation-keeps.md) | two testers of [MA3](ma3-restored-witnesses-confirm-a-pruned-height.md)'s fix |
 | [ME1, ME2. Spare fragments exceed `downlink_mbit`, and flood a narrow line](me1-spare-fragments-escape-the-limits.md) | a tester of [J7](j7-narrow-path-among-jumbo-frames.md)'s fix |
+| [A sentry's metrics show a hidden validator's address](metrics-show-a-hidden-address.md) | an outside tester who played the operators |
 | [A migration drops the blocks of 0.1.0](migration-drops-blocks.md) | reading |
 | [N3. One TCP flow beside the producer wears its rate down](n03-tcp-flow-wears-the-rate-down.md) | outside review |
 | [N7. With one neighbour the producer sends all its reserve parity](n07-sole-neighbour-gets-all-parity.md) | outside review |

@@ -1,11 +1,11 @@
 # A follower that has lost files stays unready behind a pin with a short window
 
-**Status:** open. **Found by:** fresh seeds of the [wide mixes](../roster-mixes.md#wide-histories), in simulation.
+**Status:** fixed. **Found by:** fresh seeds of the [wide mixes](../roster-mixes.md#wide-histories), in simulation.
 
 **How it showed.** A follower with a window of 80 lost half of its files in a history with judges and a refounding. Its only pin kept 16 blocks. A minute after the heal it was still not ready, although two witnesses had the newer blocks. No answer was wrong.
 
-**Cause.** It was not traced. By reading, [the cure for pins that do not deliver](pins-starve-a-follower.md) may miss heights whose headers the follower still lists.
+**Cause.** The lost files were not to blame. The follower's judge refused a block that the pin no longer listed. The search dropped the header, so the refusal was recorded nowhere, and the search began again for ever.
 
-**Fix.** None was tried. Give pins a window as long as their followers'.
+**Fix.** The search hands the header to the gate. It is D1 of [the stalls](../stalls.md).
 
-**Test.** `a_follower_that_has_lost_files_behind_a_short_window_gets_ready` in `crates/rhizome-lab/tests/control_plane/roster_mixes/wide/tests.rs` plays seed 100,161, and is expected to fail.
+**Test.** `a_follower_is_ready_without_a_block_that_its_judge_refuses_and_its_pin_does_not_list` in `crates/rhizome-lab/tests/control_plane/stalls.rs`.

@@ -1,6 +1,6 @@
 # Fourteen of 5,000 fresh wide histories stall, or are ready without a file
 
-**Status:** open. **Found by:** the [wide mixes](../roster-mixes.md#wide-histories) on the release's code, in simulation.
+**Status:** fixed. **Found by:** the [wide mixes](../roster-mixes.md#wide-histories) on the release's code, in simulation.
 
 **How it showed.** Seeds 200,000 to 204,999. No block was lost.
 
@@ -13,8 +13,6 @@
 
 In 200,168 and 203,979 a node was ready although it had lost the file of a confirmed block, for which it would have said `fetching`.
 
-**Cause.** None was traced, and the rows go by the nodes' last states alone. Some may be faults of the lab's model.
+**Cause and fix.** There were eight causes, all in the node. [The stalls](../stalls.md) has each with its seeds and its cure.
 
-**Fix.** None was tried.
-
-**Test.** `a_refounding_amid_judges_and_failing_disks_ends` and the test after it, in `crates/rhizome-lab/tests/control_plane/roster_mixes/wide/tests.rs`, play 203,277 and 200,168, and are expected to fail.
+**Test.** `crates/rhizome-lab/tests/control_plane/stalls.rs`, and two unit tests that the same page names.

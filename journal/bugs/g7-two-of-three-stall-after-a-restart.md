@@ -8,6 +8,7 @@
 
 **Fix.** None is possible if a producer is killed. Let A restart while C is down. In one history nothing has happened since A's disk was written. In another, A and C have confirmed a further block without B, and A's disk is a backup from before that.
 A's disk and all that B can say are alike in both. So if A signs or says "ready" in the first, it signs against a confirmed block, or hides it, in the second. The only way out is to need all three for each 201, which spares nobody.
+`rhizome config check` warns of a roster with fewer than four witnesses.
 
 **Test.** `two_of_three_go_on_after_one_of_them_has_restarted` in `crates/rhizome-lab/tests/control_plane/epochs.rs` is expected to fail.
 

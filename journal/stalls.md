@@ -1,0 +1,60 @@
+# The stalls of the wide histories
+
+[Fourteen of 5,000 wide histories](bugs/fresh-wide-histories-stall.md) and seed 100,161 stalled, or had a node that was ready without a file. **They had eight causes, all in the node.**
+Each now has a cure, and a scripted test that fails without it. All runs here are simulated, except those of [the accepted blocks](#accepted-blocks-that-did-not-reach-most-nodes).
+
+## The causes
+
+Each was found by printing the stalled node's table, gate and inquiries.
+
+| | Seeds | Cause | Cure |
+|---|---|---|---|
+| D1 | 100,161, 201,937, 202,811, 203,288, 203,992, 204,918 | A judge refused a block that no pin listed. The search dropped its header, so nothing recorded the refusal. | The search hands the header to the gate. |
+| D2 | 202,924, 203,500 | Most neighbours offered a height, for a rival that the judge had refused. The node waited for the first header's block. | Offers prove nothing at a height with a refusal, as at a disputed one. |
+| D3 | 203,292 | A full disk kept its last places for the oldest blocks. A newer one had precedence and did not fit, so nothing was fetched. | The fetcher chooses among the blocks that fit. |
+| D4 | 201,152 | One witness had moved on and another fell silent. The old ones had no quorum, so a newcomer never caught up, and the handover waited for it. | It counts then, [if such newcomers are under a third](#the-handover). |
+| D5 | 200,168, 203,979 | A node had lost the file of a confirmed block, and most of those that it asked had delivered the loser. That excused the height. | An inquiry first seeks the lost block by its hash. |
+| D6 | 203,397 | A follower's judge refused its pin's loser. The pin named the winner, but was only asked for its header again, and showed the loser again. | The inquiry searches for the named block, and D1's cure shows its header to the judge. |
+| D7 | 202,389 | A header waited for a place when its block was inherited. That gave it one, but the gate was not gone through again. | `Gate::show_inherited` reports each newly inherited header, and not only new ones. |
+| D8 | 203,277 | In a refounding by three empty disks, a liar that was no witness claimed an office in the new epoch. It was a third of the others, by heads. | Such a claim counts only from a witness. No honest member makes another. |
+
+D8 leaves [CO10](bugs/co10-members-without-stake-stop-a-founding.md)'s kind of lie: by reading, the same member could name a later epoch instead.
+
+The tests are in `crates/rhizome-lab/tests/control_plane/stalls.rs`, but for D3's in the mesh's `fetcher.rs` and D7's in its `gate/tests.rs`.
+
+Two trial cures were not taken. One for D5 kept the height awaited while the first fetch ran. But offers name only heights, so that fetch asks those that hold the loser, and the node is excused before it begins and after it fails.
+One for D1 handed a header over only where the gate had none, which would have left D6.
+
+## The handover
+
+`prototypes/stranded_model.py` searches every order of one handover in 274 networks of up to six members. Any member may go unheard at first, and one may lie and then fall silent.
+
+| An empty newcomer counts | States | Networks that can stall | Of them, ones that could not before |
+|---|--:|--:|--:|
+| Never, as in 0.5.0 | 47,901 | 59 | |
+| Once the old witnesses that stay are no quorum | 54,465 | 36 | 24 |
+| That, if a third of the new set are sound and stay | 52,837 | 32 | 4 |
+| That, if the newcomers that are heard to be empty are under a third | 49,109 | 16 | 4 |
+| **That, if the newcomers that are not known to have caught up are under a third** | 47,901 | **0** | 0 |
+
+The script has the first, second and last rules. Under none can both sets confirm.
+
+The second rule was the trial's, and cured its seed. But a liar can claim to have moved on while an honest witness is away. The others then hand over to newcomers that are all empty, and those can never take office.
+The model has no blocks, no old disks and no second handover.
+
+## Accepted blocks that did not reach most nodes
+
+[The last check](final-check-0.5.md) saw some, and kept no record. A copy of its recorder now also asked each block's producer by hash at the end, and listed the marks on its disk.
+Real processes of 0.5.0, with three producers among five or seven nodes, at 2 to 30 % loss, amid kills and pauses:
+
+| Runs of 150 s | Confirmed | Accepted, and never confirmed | Of them, at half of the nodes or fewer | Of them, missing at the producer |
+|---|--:|--:|--:|--:|
+| Six of the tester's | 2,067 | 120 | 0 | 0 |
+| Four in which each cut isolates a producer for 15 or 30 s, with windows of 16 and 32 | 2,394 | 118 | 31 | **0** |
+
+**None was lost.** Each was [abandoned](../docs/guarantees.md#when-a-quorum-is-missing): its producer was cut off while the others confirmed over a window of blocks. It had the mark that only an operator removes, and was served by hash.
+The check demanded more than the guarantees give. That the first sighting had this cause is likely, and cannot be shown.
+
+## Tests that were changed
+
+The three tests of `roster_mixes/wide/tests.rs` that play 100,161, 203,277 and 200,168 are no longer expected to fail. Their bodies are unchanged. [The safer defaults](safe-defaults.md#tests-that-were-replaced) list the others.
