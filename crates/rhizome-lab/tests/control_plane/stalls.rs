@@ -130,7 +130,7 @@ fn a_handover_that_has_left_the_old_witnesses_no_quorum_does_not_wait_for_a_newc
     net.run(3000);
     cut_off(&mut net, [2, 3]);
     load(&mut net, 4);
-    net.run(300);
+    net.run_until(2000, |net| net.nodes[1].mesh.as_ref().unwrap().post().number == 1);
     net.stop(4);
     cut_off(&mut net, []);
     net.run(5000);
