@@ -571,9 +571,15 @@ fn far_headers_push_out_no_block_whether_or_not_the_host_has_spoken() {
 fn a_header_that_waits_for_a_place_enters_once_its_block_is_inherited() {
     let mut node = Node::new(4);
     node.reach(1000);
-    let waiting =
-        (900..1000).rev().step_by(2).find(|&height| !node.hear(signed(0, height), State::Held));
-    let waiting = signed(0, waiting.expect("the places are few"));
+    let roster = node.table.roster();
+    let (network, own) = (roster.network_id(), &roster.member(roster.producers()[0]).generators);
+    let generators = Header::name_generators(roster, own);
+    let mut headers = (900..1000).rev().step_by(2).map(|height| {
+        let fields = Header { network, generators, ..signed(0, height).fields().clone() };
+        fields.sign::<Ristretto>(&identity(0))
+    });
+    let waiting = headers.find(|header| !node.hear(header.clone(), State::Held)).unwrap();
+    assert!(waiting.fields().fits(node.table.roster()));
     node.table.inherited.insert(node.now, waiting.clone());
     assert!(node.gate.show_inherited(&node.table), "the gate is not gone through again");
     assert!(!node.gate.show_inherited(&node.table));
