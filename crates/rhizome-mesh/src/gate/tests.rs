@@ -573,7 +573,7 @@ fn a_header_that_waits_for_a_place_enters_once_its_block_is_inherited() {
     node.reach(1000);
     let roster = node.table.roster();
     let (network, own) = (roster.network_id(), &roster.member(roster.producers()[0]).generators);
-    let generators = Header::name_generators(roster, own);
+    let generators = Header::name_generators(roster.width(), own);
     let mut headers = (900..1000).rev().step_by(2).map(|height| {
         let fields = Header { network, generators, ..signed(0, height).fields().clone() };
         fields.sign::<Ristretto>(&identity(0))
