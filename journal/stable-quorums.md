@@ -75,6 +75,6 @@ For a second reader. Names without a path are in `crates/rhizome-lab/tests/contr
 | `breaches.rs`: `a_hidden_producer_goes_on_while_one_of_its_two_sentries_is_down` | The block must reach the other sentry, and be confirmed once the first is back. **This promise is weaker.** | The same. |
 | `repeated_puts.rs`: `they_get_no_409_after_a_lost_disk_and_a_refounding` | Was an expected failure that demanded a 200 or a 503. It demands the 410. | No other answer is both true and final. |
 | The wide mixes | `ForgottenRefused` is no longer excused. A 410 is no such breach, and still is a `ConfirmedRefused` at a node that gave the 201. | The same. |
-| `polls.rs`: `nor_does_it_put_its_client_off_for_ever`, `a_wiped_node_with_a_long_window_does_not_deny_*`; `foundings.rs`: `a_sole_survivor_signs_and_denies_no_height_*`; `skip_proofs.rs`: `neither_a_node_nor_its_follower_believes_*` | They demand `forgotten`, in place of `not_ready` or of anything but that. | The new answer. |
+| `polls.rs`: `nor_does_it_put_its_client_off_for_ever`, `a_wiped_node_with_a_long_window_does_not_deny_*`; `foundings.rs`: `a_sole_survivor_signs_and_denies_no_height_*`; `skip_proofs.rs`: `neither_a_node_nor_its_follower_believes_*`; `terms.rs`: `a_node_that_returns_denies_only_*`, `members_remember_the_blocks_*`, `a_standby_with_more_sparse_*` | They demand `forgotten`, in place of `not_ready` or of anything but that. | The new answer. |
 | `net.rs` | The liar also answers stamped requests, and says that it is calm. | Its receipts would not count otherwise. |
 | Tests on real processes, and `audit/` | 410 for 409 `too_old`, and 202 for 201 or 200 with `publish_copies = 0`. Where either refusal may come, both pass. | The new answers. |

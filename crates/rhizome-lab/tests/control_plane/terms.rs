@@ -309,7 +309,7 @@ fn a_header_that_was_signed_as_a_standby_took_over_hides_none_of_its_blocks() {
 #[test]
 fn a_node_that_returns_denies_only_the_proven_part_of_a_skip() {
     for (stays_for, are_lost, unused) in
-        [(0, true, "not_ready"), (30_000, true, "404"), (0, false, "404")]
+        [(0, true, "forgotten"), (30_000, true, "404"), (0, false, "404")]
     {
         let mut net = fail_over_after_a_skip();
         net.run(stays_for);
@@ -328,7 +328,7 @@ fn a_node_that_returns_denies_only_the_proven_part_of_a_skip() {
         net.start(7);
         net.run(20_000);
         assert!(net.is_ready(7));
-        assert_eq!([15, 25].map(|height| net.request(7, height)), ["not_ready", unused]);
+        assert_eq!([15, 25].map(|height| net.request(7, height)), ["forgotten", unused]);
     }
 }
 
@@ -431,7 +431,7 @@ fn members_remember_the_blocks_under_a_forgotten_header_across_their_restarts() 
         net.start(7);
         net.run(20_000);
         assert!(net.is_ready(7));
-        assert_eq!(net.request(7, 12), "not_ready");
+        assert_eq!(net.request(7, 12), "forgotten");
         net.stop(7);
         net.nodes[7].config.retain_blocks = 128;
         assert_returns_with_a_gap(net);
@@ -511,7 +511,7 @@ fn a_standby_with_more_sparse_blocks_than_an_answer_can_list_has_none_denied() {
     let mut net = fail_over_to((11..=13).chain((32..632).step_by(2)));
     net.run(40_000);
     assert!(net.is_ready(7));
-    assert_eq!(net.request(7, 12), "not_ready");
+    assert_eq!(net.request(7, 12), "forgotten");
 }
 
 #[test]
