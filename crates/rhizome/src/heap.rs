@@ -3,6 +3,9 @@
 //! Pieces are made on one thread and freed on another, at which mimalloc is far quicker than glibc. But
 //! mimalloc keeps larger objects apart by size and by thread, so that what one frees is of little use to
 //! another. Those are few, and go to glibc, where a node's threads share one heap.
+//!
+//! Both heaps lie on huge pages where the system allows that, because a node that shares its core finds the TLB cold
+//! in each turn. `journal/work-by-the-run.md` has the gain.
 #![expect(unsafe_code, reason = "an allocator, and glibc's settings, have no safe interface")]
 
 use std::alloc::{GlobalAlloc, Layout, System};
@@ -81,6 +84,23 @@ pub fn set_up_for_node() {
         // SAFETY: It takes only numbers, and refuses those that it cannot use.
         unsafe { libc::mallopt(option, value) };
     }
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    ask_for_huge_pages();
+}
+
+/// Grows glibc's heap by as much as a node at the target load needs, and asks for huge pages there. Only the part that
+/// comes into use takes memory. mimalloc asks by itself.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn ask_for_huge_pages() {
+    const HUGE_PAGE: usize = 2 << 20;
+    // SAFETY: With an increment of zero `sbrk` only says where the heap ends.
+    let heap_end = || unsafe { libc::sbrk(0) };
+    let start = heap_end().map_addr(|end| end.next_multiple_of(HUGE_PAGE));
+    // Larger objects would be mapped outside the heap.
+    std::hint::black_box([(); 4].map(|()| Vec::<u8>::with_capacity(30 << 20)));
+    let len = heap_end().addr().saturating_sub(start.addr());
+    // SAFETY: This advice changes no byte. A kernel without huge pages refuses it.
+    unsafe { libc::madvise(start, len, libc::MADV_HUGEPAGE) };
 }
 
 /// Touches the memory that the first blocks will need. On a new virtual machine a page's first use

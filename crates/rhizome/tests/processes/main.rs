@@ -21,6 +21,8 @@ mod evidence;
 mod explain;
 mod fast_links;
 mod faults;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod heap;
 #[cfg(feature = "lab")]
 mod hostile;
 mod hosts;
