@@ -143,6 +143,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Why 0.4.0 took more memory](memory-0.4.md) | current | |
 | [Memory that creeps](memory-creep.md) | current | |
 | [The last third of the CPU, and the last 700 datagrams](last-third.md) | current | |
+| [Work by the run](work-by-the-run.md) | current | |
 
 ## How does a consensus use it?
 
