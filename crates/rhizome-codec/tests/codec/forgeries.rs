@@ -142,7 +142,7 @@ fn a_forger_has_to_guess_40_bits_and_no_weight_is_zero() {
 #[test]
 fn a_batch_of_several_equations_holds_with_the_largest_weights_and_hides_no_forgery() {
     let generation = Generation::new(vec![0xff; 32 * 63], 32, 2);
-    let (row, copies) = (coefficients(&[1, -1, 1]), vec![generation.commitments.clone(); 300]);
+    let (row, copies) = (coefficients(&[1, -1, 1]), vec![generation.commitments.clone(); 1000]);
     let piece = generation.piece(&row);
     let claim = |commitments| Claim { sender: 0, commitments, piece: piece.clone() };
     let mut claims = Vec::from_iter(copies.iter().flat_map(|copy| [copy; 9]).map(claim));
