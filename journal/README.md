@@ -71,8 +71,9 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Mixing](mixing.md) | current | |
 | [Generation and batch size](generation-and-batch-size.md) | current | |
 | [Curve arithmetic](curve-lanes.md) | partly superseded | [cheaper arithmetic](kernels.md), [three relays to a machine](stand-in.md) |
-| [Cheaper arithmetic](kernels.md) | current | |
-| [What is left in the arithmetic](arithmetic.md) | current | |
+| [Cheaper arithmetic](kernels.md) | partly superseded | [the codec against AVX2's limits](avx2-roofline.md) |
+| [What is left in the arithmetic](arithmetic.md) | partly superseded | [the codec against AVX2's limits](avx2-roofline.md) |
+| [The codec against AVX2's limits](avx2-roofline.md) | current | |
 | [Segments, and one signature for many manifests](segments.md) | current | |
 | [A piece's way from socket to socket](arena.md) | current | |
 | [Solve, then hash: a path not taken](solve-then-hash.md) | current | |

@@ -1,5 +1,7 @@
 # What is left in the arithmetic
 
+> **Partly superseded:** the decode, and the size of the generators' combs (see [the codec against AVX2's limits](avx2-roofline.md)).
+
 **A check costs about 0.9 of what it did, a decode 0.93 with IFMA and 0.70 with AVX2, and restoring a block 0.64 with GFNI.** By the profile's shares that is at most
 3 % of a relay with IFMA, and about 5 % with AVX2. That is an estimate: whole nodes vary by more from run to run. The curve is now bound by the multiplier and by cache
 misses, so only fewer checks can save much more. The way to the disk and to the client is unchanged. So are the wire and all that the mesh decides.

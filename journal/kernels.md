@@ -1,6 +1,6 @@
 # Cheaper arithmetic in a relay
 
-> **Partly superseded** by [what is left in the arithmetic](arithmetic.md).
+> **Partly superseded** by [what is left in the arithmetic](arithmetic.md), and its decode and combs by [the codec against AVX2's limits](avx2-roofline.md).
 
 **The codec costs a relay a fifth less with IFMA and a quarter less with AVX2. The whole process takes 0.97 and 0.89 of what it did, so arithmetic alone
 does not reach the aim of 0.7.** With IFMA the codec is now 35 of 170 ms, and much of that is waiting for memory. Restoring a block no longer grows with
