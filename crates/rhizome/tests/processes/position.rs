@@ -64,7 +64,7 @@ fn a_position_names_the_heights_before_it_only_with_from() {
     let (producer, relay) = (&network.nodes[0], &network.nodes[2]);
     network.nodes.iter().for_each(|node| set_position(node, 0));
     for height in (1..=11).step_by(2) {
-        assert_eq!(producer.publish(height, &block(height)).status, 201);
+        assert_eq!(producer.publish(height, &block(height)).status, 202);
     }
     relay.await_blocks((1..=11).step_by(2));
     set_position(relay, 12);
@@ -130,7 +130,7 @@ fn a_follower_goes_on_when_the_validator_beside_one_of_its_pins_stops() {
     // Time enough for the follower to hear of that.
     sleep(Duration::from_secs(2));
     for height in 1..=30 {
-        assert_eq!(members[(height as usize - 1) % 2].publish(height, &block(height)).status, 202);
+        assert_eq!(members[(height as usize - 1) % 2].publish(height, &block(height)).status, 201);
         members[..4].iter().for_each(|node| set_position(node, height));
     }
     members[3].await_blocks([30]);
