@@ -242,7 +242,7 @@ impl<H: Host> Driver<H> {
 
     /// Empties the socket, unless it has a backlog. Returns whether more may be waiting.
     fn receive(&mut self, now: Time, unix_time: Duration) -> bool {
-        let (mut datagrams, mut more, mut reached) = (0, true, now);
+        let (mut datagrams, mut quiet, mut more, mut reached) = (0, 0, true, now);
         self.arrivals.compare_clocks(now, unix_time);
         // A call that meets an ICMP error hands nothing over, so the calls have a bound of their own.
         for _ in 0..Allowance::BACKLOG {
@@ -251,6 +251,7 @@ impl<H: Host> Driver<H> {
             more = self.socket.receive(|from, arrived, datagram| {
                 let read_at = *read_at.get_or_insert_with(|| self.clock.now());
                 datagrams += 1;
+                quiet += usize::from(datagram.first() == Some(&rhizome_link::QUIET));
                 reached = self.arrivals.date(arrived, read_at);
                 self.mesh.set_read_through(reached);
                 self.mesh.handle_datagram(read_at, from, datagram);
@@ -259,7 +260,9 @@ impl<H: Host> Driver<H> {
                 break;
             }
         }
-        self.dispatcher.found_waiting(now, datagrams);
+        // Quiet packets pile up by design. Taken for a stream, they would cost each idle beat a second turn.
+        let is_backlog = datagrams >= Allowance::BACKLOG;
+        self.dispatcher.found_waiting(now, if is_backlog { datagrams } else { datagrams - quiet });
         more
     }
 
