@@ -30,6 +30,7 @@ fn nor_if_a_liar_names_a_rival_beside_witnesses_that_have_closed_the_height() {
     net.start(0);
     assert!(net.run_until(30_000, |net| net.is_ready(0) && net.get(0, 1) == "200"));
     let lie = Chain::receipt(net.mesh(2).post().epoch, name(&net, 1, 1));
+    net.nodes[2].filter = Some(Box::new(|frame| !matches!(frame, Frame::Message(_))));
     net.nodes[0].confirmations.clear();
     net.begin_confirming(0, 1);
     net.inject(2, 0, &Frame::Message(&lie));

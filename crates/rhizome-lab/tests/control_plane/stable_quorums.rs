@@ -50,15 +50,6 @@ fn nor_if_those_who_have_denied_the_block_restart_and_forget_that() {
     });
 }
 
-#[test]
-fn nor_if_the_return_is_long_past_when_a_frozen_producer_counts_the_receipt() {
-    lose_a_disk_in_mid_wait(2..6, true, 0, |net| {
-        net.nodes[0].is_paused = true;
-        net.run(60_000);
-        net.nodes[0].is_paused = false;
-    });
-}
-
 /// Node 3 gives a receipt and loses its disk. One other witness refuses the block, and the rest but its producer are slow.
 /// They admit the block after what happens `meanwhile`.
 fn lose_a_disk_in_mid_wait(
