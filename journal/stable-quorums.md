@@ -22,7 +22,7 @@ A receipt has its process's *incarnation*, and says for how long that process ha
 - One process of each has answered twice, and a stamped request went out between all first answers and all second ones. Then they all had the block at one instant.
 
 No receipt's standing depends on another node's word. A witness that keeps pretending to return cost each 201 one round trip in the test, and stopped none.
-A block that this process has not signed has no known age, so it always takes the second way. Receipts keep their length, and a calm network sends the same number of bytes at the same times as before.
+A block that this process has not signed has no known age, so it always takes the second way. Receipts keep their length, so a calm network behaves as before: two runs of 30 nodes at 30 % loss had the very latencies and bytes of 0.5.0.
 
 **What it assumes.** The first way compares two durations, with a sixteenth to spare. No clocks need agree, and a suspend or a freeze counts. But a hypervisor that stops all of the producer's clocks hides its pause, as it does [from "ready"](bugs/a05-ready-after-a-suspend.md). The fourth option would close that, at its price.
 
@@ -76,5 +76,6 @@ For a second reader. Names without a path are in `crates/rhizome-lab/tests/contr
 | `repeated_puts.rs`: `they_get_no_409_after_a_lost_disk_and_a_refounding` | Was an expected failure that demanded a 200 or a 503. It demands the 410. | No other answer is both true and final. |
 | The wide mixes | `ForgottenRefused` is no longer excused. A 410 is no such breach, and still is a `ConfirmedRefused` at a node that gave the 201. | The same. |
 | `polls.rs`: `nor_does_it_put_its_client_off_for_ever`, `a_wiped_node_with_a_long_window_does_not_deny_*`; `foundings.rs`: `a_sole_survivor_signs_and_denies_no_height_*`; `skip_proofs.rs`: `neither_a_node_nor_its_follower_believes_*`; `terms.rs`: `a_node_that_returns_denies_only_*`, `members_remember_the_blocks_*`, `a_standby_with_more_sparse_*` | They demand `forgotten`, in place of `not_ready` or of anything but that. | The new answer. |
+| `returning.rs`: `a_fast_chain_leaves_at_most_160_files_on_a_disk` and the test after it | The disk records a pruning two blocks later, as the comment always said, and not 100 ms later. The bound is the same, and both fail if the mesh leaves one place free and not two. **This is laxer where blocks bunch up.** | The second failed once its packets had shifted, as 0.5.0 does with `SEED=5`. One block came 11 ms late, so three fell within 99 ms, and the test counted 161 files for 1 ms. A real node's third block waits for a place then, which this harness lacks. |
 | `net.rs` | The liar also answers stamped requests, and says that it is calm. | Its receipts would not count otherwise. |
 | Tests on real processes, and `audit/` | 410 for 409 `too_old`, and 202 for 201 or 200 with `publish_copies = 0`. Where either refusal may come, both pass. | The new answers. |

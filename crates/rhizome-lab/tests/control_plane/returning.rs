@@ -1,6 +1,5 @@
 //! Nodes that come back, while their hosts are behind the chain.
 
-use std::collections::VecDeque;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
@@ -338,7 +337,8 @@ fn most_files_on_a_fast_chain(away: u64) -> usize {
     let mut net = Net::new(6, roster(members(6, 1), TURNS));
     (net.loss, net.nodes[5].delay_ms) = (0.2, 140);
     net.start_all();
-    let (mut floors, mut most) = (VecDeque::from([[0; 5]; 100]), 0);
+    // Each node's floor as it stored each of its blocks.
+    let (mut floors, mut most) = (vec![vec![0; 3]; 5], 0);
     for height in 1..=300 {
         if away > 0 && height == 41 {
             net.stop(5);
@@ -347,8 +347,9 @@ fn most_files_on_a_fast_chain(away: u64) -> usize {
         }
         net.produce(height);
         net.run_until(55, |net| {
-            floors.push_back(std::array::from_fn(|node| net.nodes[node].disk.floor));
-            for (node, recorded) in net.nodes.iter().zip(floors.pop_front().expect("a floor")) {
+            for (node, floors) in net.nodes.iter().zip(&mut floors) {
+                floors.resize(3 + node.disk.delivered.len(), node.disk.floor);
+                let recorded = floors[floors.len() - 3];
                 most = most.max(node.disk.delivered.range(recorded + 1..).count());
             }
             false
