@@ -32,6 +32,7 @@ mod shortage;
 mod skip_survey;
 mod survey;
 mod table;
+mod turns;
 
 // What puts blocks into the table, and fills them.
 mod answers;

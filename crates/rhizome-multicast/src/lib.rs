@@ -24,6 +24,7 @@ pub mod conflicts;
 pub mod event;
 pub mod evidence;
 pub mod report;
+pub mod slack;
 mod tick;
 
 // Work for other threads.

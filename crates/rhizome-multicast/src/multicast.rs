@@ -25,6 +25,7 @@ use crate::output::Output;
 use crate::run_buffer;
 use crate::sampler::Sampler;
 use crate::score::Scores;
+use crate::slack::Slack;
 use crate::slot::{Sender, Slot};
 use crate::tick::{self, Tick};
 use crate::time::{LONGEST_STALL, MAX_TURN, ON_TIME, TIMER_SLACK, Timer};
@@ -50,6 +51,7 @@ pub struct Multicast<B: Backend> {
     /// For coding coefficients and for breaking ties. Nothing is lost if it can be predicted.
     pub rng: SmallRng,
     tick: Tick,
+    slack: Slack,
     /// The burst that the last run was of.
     served: Option<(Slot, Queued)>,
     /// A run that was made to share a send, and did not fit. Its packet numbers are set, so it goes next.
@@ -100,6 +102,7 @@ impl<B: Backend> Multicast<B> {
             sampler: Sampler::default(),
             rng,
             tick: Tick::default(),
+            slack: Slack::default(),
             served: None,
             sequel: None,
             busy_upkeep: None,
@@ -137,6 +140,10 @@ impl<B: Backend> Multicast<B> {
             self.transfers.iter_mut().for_each(|transfer| transfer.record_stall(stall));
         }
         self.sampler.record_late_timer(late);
+        if self.config.tuning.preview.slack {
+            let is_passing = self.transfers.iter().any(|transfer| transfer.is_passing(now));
+            self.out.uplink.hold_old(self.slack.review(now, is_passing));
+        }
 
         let is_ending = (self.transfers.iter())
             .any(|transfer| transfer.is_ending() && transfer.block().lacking() > 0);

@@ -27,7 +27,10 @@ pub struct Preview {
     /// secret lot. See `journal/idling.md`.
     pub quiet: bool,
 
-    /// Old blocks get only the slack that live ones leave.
+    /// Old blocks get only the slack that live ones leave, at the sender and at the fetcher. After a simulated heal on
+    /// crowded machines, that cut the p99 from 2.4 to 1.3 s, and catching up took 25 s for 19. It is off because it
+    /// changes every run in which a node returns. Turn it on with the others, and then delete the mesh's
+    /// `turns/by_starvation.rs`. See `journal/slack.md`.
     pub slack: bool,
 }
 

@@ -6,9 +6,9 @@ use rhizome_lab::check;
 use rhizome_lab::record::Fact;
 use rhizome_lab::report::Verdict;
 use rhizome_lab::scenario::{Fault, FaultKind, Scenario};
-use rhizome_lab::sim::Arithmetic;
+use rhizome_lab::sim::{Arithmetic, Run};
 
-use crate::{assert_held, assert_no_complaint, on_seeds_up_to, play, scenario};
+use crate::{assert_held, assert_no_complaint, on_seeds_up_to, play, play_with_slack, scenario};
 
 /// The pieces of a block of 8 MiB, and as many more as a loss of 30 % takes.
 const ONE_COPY: f64 = 9060.0;
@@ -134,9 +134,13 @@ fn a_starved_node_fetches_by_hash_in_time_while_it_catches_up() {
 
 /// How many heights from `first` on the last node has not delivered on its last disk by the end of the run.
 fn lost_from(first: u64, scenario: &Scenario) -> usize {
+    lost_in(play(scenario, Arithmetic::Hollow, 1), first, scenario)
+}
+
+fn lost_in(run: Run, first: u64, scenario: &Scenario) -> usize {
     let (last, mut lacked) =
         (scenario.nodes as u32 - 1, BTreeSet::from_iter(first..=scenario.blocks as u64));
-    for record in play(scenario, Arithmetic::Hollow, 1).records {
+    for record in run.records {
         match record.fact {
             Fact::Started { node, .. } if node == last => {
                 lacked.extend(first..=scenario.blocks as u64)
@@ -178,6 +182,16 @@ fn a_far_node_that_is_stopped_for_a_fifth_of_the_time_catches_up_with_a_fast_cha
     let mut wiped = far_node_is_wiped(400_000);
     wiped.faults.extend(hiccups_from(14.2));
     assert_eq!(lost_from(1, &wiped), 0, "blocks were pruned while they gave way");
+}
+
+#[test]
+fn so_it_does_in_the_slack_of_live_blocks() {
+    let mut wiped = far_node_is_wiped(400_000);
+    wiped.faults.extend(hiccups_from(14.2));
+    assert_no_complaint(on_seeds_up_to(4, wiped), |scenario| {
+        let lost = lost_in(play_with_slack(scenario), 1, scenario);
+        (lost > 0).then(|| format!("seed {}: {lost} blocks were lost", scenario.seed))
+    });
 }
 
 #[test]

@@ -181,8 +181,10 @@ impl<B: Backend> Mesh<B> {
         {
             answers::cancellation(now, from.slot, &entry.header, around, &mut out.uplink);
         }
-        if fate == Fate::Innovative {
-            self.fetcher.record_piece(from.slot);
+        if let (Fate::Innovative, Frame::Piece(head, _)) = (fate, frame) {
+            let mut transfers = self.multicast.transfers.at(head.height);
+            let is_live = || transfers.any(|transfer| transfer.block().is_live(now));
+            self.fetcher.record_piece(from.slot, is_live);
         }
     }
 
@@ -227,6 +229,9 @@ impl<B: Backend> Mesh<B> {
         let block = transfer.block();
         if feedback.generations().end > block.geometry().generations() && !block.is_growing() {
             return;
+        }
+        if sought.is_some() {
+            transfer.record_search(from.slot);
         }
         let waits = transfer.handle_feedback(now, from.slot, number, feedback, around, uplink);
         if !transfer.peers().contains(from.slot)

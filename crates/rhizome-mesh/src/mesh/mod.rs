@@ -98,7 +98,7 @@ impl<B: Backend> Mesh<B> {
             bulletins: Bulletins::recover::<B>(&recovered.bulletins, &config.roster),
             comparisons: Comparisons::default(),
             disputes: Disputes::new(&recovered),
-            fetcher: Fetcher::new(around.congestion.downlink_rate()),
+            fetcher: Fetcher::new(around.congestion.downlink_rate(), config.tuning.preview),
             inquiries: Inquiries::default(),
             loads: Loads::default(),
             producer: Producer::new(config.identity.clone(), &seed, &recovered.segments),

@@ -21,6 +21,7 @@ mod bystanders;
 mod download;
 mod feedback;
 mod growth;
+mod passing;
 mod peer_set;
 mod seeding;
 mod spread;

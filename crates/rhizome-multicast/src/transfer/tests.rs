@@ -532,6 +532,47 @@ fn a_request_is_served_once_and_repaired_when_feedback_accounts_for_what_was_in_
 }
 
 #[test]
+fn a_heavy_block_is_passing_until_it_is_late_and_a_light_one_only_in_the_second_half() {
+    let passing =
+        |node: Node| [0, 700, 800, 1400, 1600].map(|ms| node.transfer.is_passing(at(BORN_MS + ms)));
+    assert_eq!(passing(Node::live_at_pace(2)), [true, true, true, true, false]);
+    assert_eq!(passing(Node::live_at_pace(1)), [false, false, true, true, false]);
+    assert_eq!(passing(Node::new(ME)), [false; 5]);
+}
+
+#[test]
+fn a_whole_block_is_passing_while_peers_lack_it() {
+    let mut node = Node::live_at_pace(2);
+    node.transfer.load(
+        node.now(),
+        vec![Bytes::from([0, 1].repeat(48)); GENERATIONS],
+        &vec![0; BLOCK_LEN].into(),
+    );
+    node.hear_has(PARENT, GENERATIONS);
+    node.hear_has(NEAR, GENERATIONS / 2);
+    assert!(node.transfer.is_passing(node.now()));
+    node.hear_has(NEAR, GENERATIONS);
+    assert!(!node.transfer.is_passing(node.now()));
+}
+
+#[test]
+fn a_block_that_is_not_live_is_sent_only_in_the_slack_unless_it_is_asked_for_by_hash() {
+    let mut node = Node::new(ME);
+    node.around.tuning.preview.slack = true;
+    node.transfer.load(
+        node.now(),
+        vec![Bytes::from([0, 1].repeat(48)); GENERATIONS],
+        &vec![0; BLOCK_LEN].into(),
+    );
+    node.transfer.record_search(PARENT);
+    let classes = [NEAR, PARENT].map(|slot| {
+        node.hear(slot, &node.feedback(vec![RankReport::new(0, true, true)]));
+        node.out.uplink.poll_burst(at(5000)).expect("a burst").1.priority
+    });
+    assert!(matches!(classes, [Priority::Old(_), Priority::Background(_)]), "{classes:?}");
+}
+
+#[test]
 fn only_a_peer_that_began_on_a_block_before_its_deadline_is_served_as_live() {
     let mut node = Node::live();
     let manifests = vec![Bytes::from([0, 1].repeat(48)); GENERATIONS];

@@ -137,6 +137,8 @@ pub struct Uplink {
     links: Slots<Outlet>,
     /// The neighbours whose bursts must wait.
     held: SlotSet,
+    /// The bursts of old blocks must wait.
+    holds_old: bool,
 }
 
 impl Uplink {
@@ -148,6 +150,7 @@ impl Uplink {
             control: Control::default(),
             links: Slots::default(),
             held: SlotSet::default(),
+            holds_old: false,
         }
     }
 
@@ -261,6 +264,11 @@ impl Uplink {
         self.held = slots;
     }
 
+    /// Keeps back the bursts of old blocks, until the next call.
+    pub fn hold_old(&mut self, holds: bool) {
+        self.holds_old = holds;
+    }
+
     /// Lets bursts go so long before the pacer has room. The timeout does not move, so the uplink sends in batches.
     pub fn set_lead(&mut self, lead: Duration) {
         self.lead = lead;
@@ -362,6 +370,8 @@ impl Uplink {
                 // Neighbours take turns, or one that requests fifty blocks would get fifty shares.
                 let priority = match link.queue.peek()?.priority {
                     Priority::Background(at) => Priority::Background(at.max(link.background_at)),
+                    Priority::Old(_) if self.holds_old => return None,
+                    Priority::Old(at) => Priority::Old(at.max(link.background_at)),
                     priority => priority,
                 };
                 let at = link.limit.as_ref().map_or(Time::ZERO, |limit| limit.ready_at(0));
@@ -399,6 +409,17 @@ mod tests {
         ]);
         let order = std::iter::from_fn(|| uplink.poll_burst(at(100))).map(|(_, it)| it.generation);
         assert_eq!(order.collect::<Vec<_>>(), [3, 2, 1, 0]);
+    }
+
+    #[test]
+    fn old_bursts_wait_while_they_are_held_although_the_line_has_room() {
+        let mut uplink =
+            uplink_with(&[(0, Priority::Old(at(0))), (0, Priority::Background(at(1)))]);
+        uplink.hold_old(true);
+        assert_eq!(uplink.poll_burst(at(100)).map(|(_, burst)| burst.generation), Some(1));
+        assert_eq!((uplink.poll_burst(at(100)), uplink.poll_timeout()), (None, Time::MAX));
+        uplink.hold_old(false);
+        assert_eq!(uplink.poll_burst(at(100)).map(|(_, burst)| burst.generation), Some(0));
     }
 
     #[test]

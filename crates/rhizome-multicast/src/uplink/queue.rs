@@ -20,11 +20,13 @@ pub enum Priority {
     /// Catch-up, fetches by hash, followers, and peers that waste what they are sent. Neighbours take
     /// turns, and the bursts for each go in the order in which they were queued.
     Background(Time),
+    /// Part of a block that is not live. It goes in the same way, but only in the [slack](crate::slack).
+    Old(Time),
 }
 
 impl Priority {
     pub(super) fn is_background(self) -> bool {
-        matches!(self, Priority::Background(_))
+        matches!(self, Priority::Background(_) | Priority::Old(_))
     }
 }
 

@@ -596,7 +596,8 @@ impl Download {
         // The pieces that are missing, with the manifest and a little redundancy.
         let datagrams = state.shape().pieces - state.rank() + 3;
         let bytes = datagrams * piece_wire_bytes(state.shape().width);
-        let headroom = if view.is_live() { 1.0 } else { CATCH_UP_HEADROOM };
+        let headroom =
+            if view.is_live() || view.tuning.preview.slack { 1.0 } else { CATCH_UP_HEADROOM };
         review.windows[source.slot] -= usize::from(!view.is_live());
         review.downlink.spend(view.now, (bytes as f32 * headroom) as usize);
         self.request(view, generation, source.slot, Kind::Pull { failed });

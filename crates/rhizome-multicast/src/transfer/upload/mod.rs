@@ -142,6 +142,8 @@ struct Peer {
     wasted: usize,
     /// The peer's first feedback came after the block's deadline.
     is_latecomer: bool,
+    /// The peer has searched for the block by hash, so it cannot wait for the slack.
+    has_searched: bool,
 }
 
 pub(super) struct Upload {
@@ -174,6 +176,10 @@ impl Upload {
 
     pub fn handle_first_feedback<B: Backend>(&mut self, view: &View<'_, B>, slot: Slot) {
         self.peers[slot].is_latecomer = !view.is_before_deadline();
+    }
+
+    pub fn record_search(&mut self, slot: Slot) {
+        self.peers[slot].has_searched = true;
     }
 
     /// Whether a peer has taken far more than it can have needed.
@@ -357,7 +363,9 @@ impl Upload {
             let may_wait = !view.is_live() && self.is_second_copy(view, generation, slot);
             // Before the peer counts as stuck, it hears who has the first copy and moves its request there.
             let wait = if may_wait { STANDSTILL * 2 } else { Duration::ZERO };
-            return Priority::Background(view.now + wait);
+            let is_old =
+                !view.is_live() && !self.peers[slot].has_searched && view.tuning.preview.slack;
+            return if is_old { Priority::Old } else { Priority::Background }(view.now + wait);
         };
         let reach_ms = priority::reach_ms(view, generation, slot, neighbour);
         // What leaves the producer has the whole way ahead of it. Only a small block's order can follow the

@@ -1,0 +1,97 @@
+//! The rule of the slack, among scripted blocks.
+
+use rhizome_multicast::backend::Ristretto;
+use rhizome_multicast::event::Recovered;
+use rhizome_multicast::fixtures::{self, ME, PRODUCER, at, config, identity};
+use rhizome_multicast::job::BlockId;
+use rhizome_multicast::multicast::Multicast;
+use rhizome_multicast::slot::SlotSet;
+use rhizome_wire::header::Header;
+use rhizome_wire::names::Height;
+
+use super::*;
+
+struct Node {
+    table: Table,
+    multicast: Multicast<Ristretto>,
+    turns: Turns,
+}
+
+impl Node {
+    fn new() -> Node {
+        let table = Table::new(at(0), &Recovered::default(), &config(ME));
+        Node {
+            table,
+            multicast: fixtures::multicast(config(ME), &[10, 10]),
+            turns: Turns::new(true),
+        }
+    }
+
+    /// Opens a block of 8 MiB of which nothing comes. It is live if it has a time of publication.
+    fn open(&mut self, height: u64, born_ms: Option<u64>) -> BlockId {
+        let fields = fixtures::header(height, 8 << 20).fields().clone();
+        let header = Header { pace: Duration::from_millis(2), ..fields };
+        let (now, height) = (at(born_ms.unwrap_or(0)), Height(height));
+        self.table.list(
+            now,
+            header.sign::<Ristretto>(&identity(PRODUCER)),
+            None,
+            &mut self.multicast,
+        );
+        self.table.fetch(now, height, SlotSet::default(), &mut self.multicast);
+        let id = self.table.attempt(height).expect("an open block");
+        if born_ms.is_some() {
+            self.multicast.go_live(now, id, now, true);
+        }
+        id
+    }
+
+    fn review(&mut self, ms: u64) -> Turn {
+        let Multicast { transfers, around, .. } = &self.multicast;
+        self.turns.review(at(ms), (&self.table, transfers), around, false)
+    }
+
+    fn is_held_back(&mut self, ms: u64, id: BlockId) -> bool {
+        let turn = self.review(ms);
+        turn.holds_back(at(ms), self.multicast.transfers.find(id).expect("an open block").block())
+    }
+}
+
+#[test]
+fn missed_blocks_wait_for_a_live_one_only_while_that_can_be_on_time() {
+    let mut node = Node::new();
+    assert!(!node.review(900).missed_wait);
+    node.open(1, Some(1000));
+    assert_eq!([1000, 2400, 2600].map(|ms| node.review(ms).missed_wait), [true, true, false]);
+}
+
+#[test]
+fn a_block_that_is_late_gives_way_to_a_newer_one_for_as_long_as_that_can_be_on_time() {
+    let mut node = Node::new();
+    let [older, newer] = [(1, 1000), (2, 2000)].map(|(height, ms)| node.open(height, Some(ms)));
+    assert_eq!([2400, 2600].map(|ms| node.is_held_back(ms, older)), [false, true]);
+    assert!(!node.is_held_back(2600, newer));
+    assert!(!node.is_held_back(3600, older));
+}
+
+#[test]
+fn only_its_own_search_puts_a_nodes_missed_block_before_the_others() {
+    for is_own in [false, true] {
+        let mut node = Node::new();
+        let id = node.open(1, None);
+        let Multicast { transfers, around, .. } = &mut node.multicast;
+        let transfer = transfers.find_mut(id).expect("an open block");
+        transfer.seek(at(0), (SlotSet::default(), None), is_own, around);
+        assert_eq!(node.turns.is_sought(at(0), transfer, &node.table), is_own);
+    }
+}
+
+#[test]
+fn only_the_pieces_of_old_blocks_widen_a_window() {
+    let mut node = Node::new();
+    for (slot, is_live) in [(0, false), (1, true)] {
+        (0..3200).for_each(|_| node.turns.record_piece(slot, || is_live));
+    }
+    let windows = node.review(0).windows;
+    assert!(windows[0] > 60 && windows[1] == 16, "{windows:?}");
+}
