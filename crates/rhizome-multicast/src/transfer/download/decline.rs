@@ -24,8 +24,11 @@ use crate::trees::Size;
 /// The time between forecasts. Periodic feedback, which carries the result, is less frequent.
 pub(super) const PERIOD: Duration = Duration::from_millis(10);
 
-/// Half of the generations that come between two of one stripe.
-const HALF_ROUND: u32 = STRIPES as u32 / 2;
+/// How many generations come from one of a stripe to the next.
+const ROUND: u32 = STRIPES as u32;
+/// A node with no [allowance](Forecast::allowance) is among the last to have the block. It keeps what is due up to this
+/// long after it should have enough, since forecasts err by as much.
+const MARGIN: Duration = Duration::from_millis(40);
 
 /// The generations to decline now.
 pub(super) fn needless<B: Backend>(view: &View<'_, B>, generations: &[Pending]) -> Vec<usize> {
@@ -65,11 +68,8 @@ pub(super) fn needless<B: Backend>(view: &View<'_, B>, generations: &[Pending]) 
         return Vec::new();
     }
     let enough_at = *coming.select_nth_unstable(last).1;
-    optional
-        .into_iter()
-        .filter(|&(_, due)| due > enough_at)
-        .map(|(generation, _)| generation)
-        .collect()
+    let cut = enough_at + MARGIN.saturating_sub(forecast.allowance);
+    optional.into_iter().filter(|&(_, due)| due > cut).map(|(generation, _)| generation).collect()
 }
 
 struct Forecast<'a, B: Backend> {
@@ -101,7 +101,7 @@ impl<'a, B: Backend> Forecast<'a, B> {
         // producer sends it, cores or lines are full, so that one more generation would delay all the others.
         let everywhere_at = born + view.at_root(block.sources()) + ms(view.tree_delay_ms());
         let lead = everywhere_at - (view.now + pace * block.lacking() as u32);
-        let allowance = (lead + (pace - stated) * HALF_ROUND).min(SHORT);
+        let allowance = (lead + (pace - stated) * ROUND / 2).min(SHORT);
         let out = view.peers.peers().iter().filter(|&slot| view.is_out(slot)).collect();
         Some(Forecast { view, born, pace, allowance, out })
     }
@@ -124,12 +124,12 @@ impl<'a, B: Backend> Forecast<'a, B> {
         pushed.max(if is_declined { view.now + rtt } else { pending.answer_due })
     }
 
-    /// Whether nothing has come of a generation that is long overdue, or whose sender has gone quiet. A relay
+    /// Whether nothing has come of a generation that is a round overdue, or whose sender has gone quiet. A relay
     /// may have failed, so the node counts on nothing more from that stripe.
     fn is_stuck(&self, generation: usize, pending: &Pending, due: Time) -> bool {
         let view = self.view;
         view.block.generation(generation).last_arrival().is_none()
-            && (view.now > due + self.pace * HALF_ROUND
+            && (view.now > due + self.pace * ROUND
                 || pending.request.is_none_or(|request| self.out.contains(request.sender)))
     }
 

@@ -111,14 +111,24 @@ fn a_generation_is_not_declined_while_a_peer_requests_it() {
 }
 
 #[test]
-fn parity_is_requested_again_for_all_that_a_stuck_stripe_has_yet_to_bring() {
-    let stuck =
-        |generation| if [52, 84].contains(&generation) { 9999 } else { on_time(generation) };
+fn parity_is_kept_for_all_that_a_stuck_stripe_has_yet_to_bring() {
+    let declined = |stuck: [usize; 2]| {
+        let mut node = Node::thrifty(PARITY);
+        let arrives =
+            |generation| if stuck.contains(&generation) { 9999 } else { on_time(generation) };
+        node.play(on_time(60), arrives);
+        node.declined()
+    };
+    // Generation 68 is not yet due, and counts as lost with the two before. So does 100, the stripe's parity.
+    assert_eq!(declined([4, 36]), [99, 101, 102, 103]);
+    assert_eq!(declined([52, 84]), parity_from(0));
+}
+
+#[test]
+fn a_node_that_is_among_the_last_keeps_parity_that_is_due_soon_after_enough() {
     let mut node = Node::thrifty(PARITY);
-    node.play(on_time(52) + 25, stuck);
-    assert_eq!(node.declined(), parity_from(0));
-    node.play(on_time(52) + 50, stuck);
-    assert!(node.declined().len() <= PARITY - 2, "{:?}", node.declined());
+    node.play(on_time(60) + 200, |generation| on_time(generation) + 200);
+    assert_eq!(node.declined(), []);
 }
 
 #[test]
