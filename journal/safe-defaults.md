@@ -32,6 +32,7 @@ A rise of up to 64 used to name every height between. That suits batches, and le
 The old rule stays where the producers are trusted, and in a term that one producer has to itself. `isolated` promises nothing there, and a sole producer's host that reports in batches would have stopped its chain for no gain.
 
 The lab's clients report a dense chain in batches, and now say so: `Reports` in `rhizome-lab` gives just the `from` that the old rule implied. So the simulator's runs and the mixes' histories are as before.
+The control plane's scripted tests were also run once with hosts that gave no `from`, and none failed for it.
 
 ## Tests that were replaced
 
@@ -40,5 +41,6 @@ The lab's clients report a dense chain in batches, and now say so: `Reports` in 
 | `a_roster_that_was_put_outranks_the_file_until_that_is_edited` | It demanded that an edit win. As `..._until_the_operator_replaces_it` it demands that the edit wait, and all that it did before once `--replace` is given. |
 | `config_check_warns_of_lists_and_stakes_that_count_for_nothing` | It demanded no word on witnesses for a list of three. It now demands that the only one is the new warning. |
 | `nor_can_it_with_few_rounds_to_a_height` | No longer expected to fail. It makes the same calls, but directly, since the harness's `tell` now reports batches with `from`. |
+| The control plane's `Net::tell`, the mixes' hosts, and the clients of the simulator and the devnet | They report batches with `from`. |
 | The helper `reach` in the mesh's `gate/tests.rs`, and `a_keeper_signs_only_news_of_its_host_*` in `bulletins.rs` | Their hosts report in batches, and now give `from`. No assertion has changed. |
 | `a_step_names_all_that_it_covers_and_a_leap_only_its_end` | Renamed to say that its roster has a sole producer. |

@@ -25,6 +25,15 @@ The tests are in `crates/rhizome-lab/tests/control_plane/stalls.rs`, but for D3'
 Two trial cures were not taken. One for D5 kept the height awaited while the first fetch ran. But offers name only heights, so that fetch asks those that hold the loser, and the node is excused before it begins and after it fails.
 One for D1 handed a header over only where the gate had none, which would have left D6.
 
+## Fresh histories
+
+| Seeds | Code | Confirmed blocks | Failed |
+|---|---|--:|---|
+| 210,000 to 210,120 | These cures, without those of the witnesses and of retention | 18,533 | 210,089 and 210,110, by [the 409 of a producer without a record](bugs/wiped-producer-refuses-confirmed-bytes.md), which has since been cured |
+| 220,000 to 220,941 | `e801770e`, with all of them | 138,251 | **None of 942** |
+
+A history took 3.7 s of CPU on a crowded machine, so 5,000 need about five core-hours. **Those have not been played.** At the rate of 0.5.0, 942 would have shown no stall one time in 14, so they are weak evidence against a rarer cause.
+
 ## The handover
 
 `prototypes/stranded_model.py` searches every order of one handover in 274 networks of up to six members. Any member may go unheard at first, and one may lie and then fall silent.
@@ -57,4 +66,9 @@ The check demanded more than the guarantees give. That the first sighting had th
 
 ## Tests that were changed
 
-The three tests of `roster_mixes/wide/tests.rs` that play 100,161, 203,277 and 200,168 are no longer expected to fail. Their bodies are unchanged. [The safer defaults](safe-defaults.md#tests-that-were-replaced) list the others.
+The three tests of `roster_mixes/wide/tests.rs` that play 100,161, 203,277 and 200,168 are no longer expected to fail. Their bodies are unchanged.
+
+`so_it_does_while_a_neighbour_catches_up` found 161 files once the cures had shifted its seed, as it does on 0.5.0 with one seed of eight. The mesh had 158, as designed, and three blocks came within 99 ms.
+The test's disk pruned 100 ms late, and lacked the node's wait for a place. `892e720b` counts that lag in blocks, and needs a second reader.
+
+[The safer defaults](safe-defaults.md#tests-that-were-replaced) list the others.
