@@ -191,6 +191,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Stricter tests](stricter-tests.md) | current | |
 | [A second reading of changed tests](second-reading-0.4.md) | current | |
 | [A second reading for 0.5](second-reading-0.5.md) | current | |
+| [A second reading for 0.6](second-reading-0.6.md) | current | |
 | [CI on all cores](ci.md) | current | |
 | [Disturbances](disturbances.md) | current | |
 | [Predicting from the rules](predictions.md) | current | |

@@ -4,15 +4,13 @@ One file for each bug that was found in `767bc62` or since: how it showed, its c
 
 ## Known issues
 
-These are the open and partly fixed bugs, worst first.
+These are the open and partly fixed bugs, worst first. What no node can cure is among [the guarantees' limits](../../docs/guarantees.md#limits-of-the-design).
 
 ### Lost blocks and heights
 
 | What you see | What to do |
 |---|---|
-| If a trusted producer [signs over 1,024 wrong, far heights](b1-window-of-far-heights-ends-the-chain.md), or 144 with the largest blocks, nodes without a position prune the confirmed blocks, and no key can go on at the true height. | Disown the key before then, or set `positions = "given"` or a clock. |
-| Nodes prune their window for far blocks if [their host goes on from a wrong position](b2-far-position-removes-the-guard.md), or if they have none and [over a third of the producers lie](b4-keepers-lead-nodes-astray.md). | Restart nodes that were given a wrong position. Give the true one to every node that matters. |
-| Heights at which a removed producer [has had blocks delivered early](b67-early-blocks-use-up-heights.md) stay used up. | Skip them, and keep the horizon short. |
+| Nodes without a position prune their window for far blocks if [over a third of the producers lie](b4-keepers-lead-nodes-astray.md). | Give the position to every node that matters. |
 | A follower [gets gaps if its pins refuse over a block a second](mb8-follower-lacks-older-refused-blocks.md), and may for refused blocks below the newest 64 if the chain skips heights. | Pin a member that has no judge. |
 | [A confirmed block may be forgotten](b11-upgrade-without-directories.md) if most nodes upgrade or roll back with empty directories. | Keep the directories, and put the `genesis` line in the roster. |
 
@@ -24,20 +22,14 @@ These are the open and partly fixed bugs, worst first.
 | If all witnesses lose the files of a disputed height's confirmed block, [nodes say "ready" without it](losers-header-outlasts-lost-copies.md). | Ask for it by hash. |
 | Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
 | [A node that is cut off says "ready" for up to 5 s](b19-ready-outlasts-a-cut.md), without the blocks that are confirmed meanwhile. | Ask for the block, since each 404 is checked afresh. |
-| [A client that is given only an address believes whoever listens there](tk3b-client-without-a-token-believes-a-stranger.md), even its 201. | Give clients `--config` or the token's file. |
-| [A producer that is restored from an image of a running node](image-of-a-running-producer-signs-again.md) can sign an unconfirmed height again. | Give it `PUT /v1/highest-signed` after every restore, or use a remote signer. |
 | [A height that you give too low](b24-false-word-frees-a-height.md), to a producer, a signer or a refounding, can get a second block. | Give a higher one if you are unsure. |
-| [A node with an empty or old disk delivers blocks again](b77-lost-disk-delivers-again.md). | After `cursor_unknown`, drop the heights that you have. |
-| [A broken stream's height takes only a block that begins alike](b52-broken-stream-binds-its-height.md). | Keep what you have sent, or leave the height out. |
 | Heights that a sole producer [skips across its restart or a cut](b17-skip-across-a-restart-is-a-gap.md) are a `gap`. | Ask your consensus whether they had blocks. |
-| If [both copies of the log lose a record](b9-both-copies-lose-records.md), cursors are void and a height may be delivered again. | Read again without a cursor. |
 | [A roster that was put is dropped](b12-given-roster-is-dropped.md) after a lost disk. | Put it again, and keep the file up to date. |
 
 ### Stalls
 
 | What you see | What to do |
 |---|---|
-| The simplex example [stalls if all its validators lose their disks](kb1-simplex-validator-with-an-old-disk-forks.md) before a follower has every final block. | Replace one validator's disk at a time. |
 | [A witness with over two thirds of the stake that loses its disk](g6-large-witness-never-returns.md) never takes office again, and nothing is confirmed. | Refound. |
 | A start that disowns blocks of 0.3.0, or of 0.4.0 after a repeated `PUT`, [marks them as abandoned](mc6-confirmed-blocks-are-marked-abandoned.md), and their producer may then sign nothing. | Delete the marks, as `status` says. |
 | [`status` can stay degraded](nc4-status-stays-degraded.md) at a sound node, which holds a recipe up. | Read its reason. |
@@ -70,6 +62,7 @@ These are the open and partly fixed bugs, worst first.
 
 | What you see | What to do |
 |---|---|
+| `cut-off`: a hostile producer that [signs one stream in both formats](two-formats-share-an-anchor.md) has honest relays cut off. | Remove the producer from the roster. |
 | A third of the members, even with no stake, [can keep a new network from starting](co10-members-without-stake-stop-a-founding.md). | Found it without them, and admit them later. |
 | `cut-off`: [bad pieces that are never used can go unseen](m11-bad-pieces-go-unseen.md), and [a crash can give a polluter another batch](crash-before-a-ban-is-synced.md). On a busy machine [one was once served 27 ms too long](b93-polluter-is-served-late.md). | Nothing. None is used or passed on. |
 | A member beside the producer that sends undecodable pieces, or several that lie about everything, [add about 200 ms to the p99](attackers-cost-over-a-quarter.md). | Nothing. Blocks stay on time. |
@@ -99,7 +92,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each. Findings that are one bug share a file.
 
-## Open (39)
+## Open (36)
 
 | Bug | Found by |
 |---|---|
@@ -112,15 +105,12 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [B17. Heights that a producer skips across its restart are a gap](b17-skip-across-a-restart-is-a-gap.md) | [an audit](storm-gives-needless-gaps.md) |
 | [B174. A very slow disk, or a card that loses only long runs, makes blocks late](b174-slow-disks-and-long-runs.md) | a reading of the journal |
 | [B19. A node that is cut off says "ready" for up to 5 s](b19-ready-outlasts-a-cut.md) | the project's own audits |
-| [B52. A client that has lost a broken stream's bytes cannot fill that height](b52-broken-stream-binds-its-height.md) | the project |
-| [B67. A hostile producer's early blocks use up their heights](b67-early-blocks-use-up-heights.md) | the project, as a documented limit |
 | [B70. Cloned nodes repeat nonces, and some keys live long](b70-limits-of-the-link-keys.md) | the list of known bugs |
 | [B71. What a remote signer does not guard](b71-what-a-remote-signer-does-not-guard.md) | the list of known bugs |
 | [B72. What a hostile member can still make a node receive or send](b72-floods-within-the-rations.md) | the list of known bugs |
 | [B73. A hostile neighbour can delay answers](b73-hostile-neighbour-delays-answers.md) | the list of known bugs, among the costs of four fixes |
 | [B75. An eavesdropper can repeat a pin's pass](b75-repeated-pass-finds-a-hidden-member.md) | the list of known bugs, as the rest of [L5](l05-stranger-finds-a-hidden-member.md) and [L2](l02-replies-fill-the-send-buffer.md) |
 | [B76. After a double signature, a plain `GET` goes on giving the loser](b76-plain-get-gives-the-loser.md) | the project |
-| [B77. A node with an empty or old disk delivers blocks again](b77-lost-disk-delivers-again.md) | the project |
 | [B93. A node served a polluter for 27 ms too long](b93-polluter-is-served-late.md) | the project, in [a run of 1,499 real nodes](../three-thousand.md) of 0.3.0 |
 | [CO10. Two members with no stake keep a new network from starting](co10-members-without-stake-stop-a-founding.md) | an outside tester of the core |
 | [A crash before a ban is synced gives the peer another batch](crash-before-a-ban-is-synced.md) | outside review |
@@ -128,7 +118,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [On a fast line, a node that is short of CPU gets a block only when the load ends](fast-line-outruns-a-slow-node.md) | `scripts/relays.py`, once it kept ten blocks on their way |
 | [G6. After a handover, an emptied witness with over two thirds never returns](g6-large-witness-never-returns.md) | the outside tester of quorums |
 | [G7. Two of three stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md) | the outside tester of quorums |
-| [An image of a running producer can sign an unconfirmed height again](image-of-a-running-producer-signs-again.md) | the project, in the design of [numbered starts](../numbered-starts.md) |
 | [K7. The backlog after a pause or a crash is late](k07-backlog-after-a-pause-is-late.md) | outside review |
 | [A block is late if many of its producer's first hops fail](late-behind-failed-first-hops.md) | outside review |
 | [Twelve mixes of the sixth edition have blocks that are late by 2 to 55 s](late-mixes-of-the-sixth-edition.md) | 3,000 fresh seeds of `rhizome sim --edition 6 --hollow --fault-mix` |
@@ -141,23 +130,21 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [NC4. `status` stays degraded at a sound node](nc4-status-stays-degraded.md) | testers of the operator's tools and of the witnesses |
 | [NE2. A starved node on a narrow line gets live blocks late while it catches up](ne2-expiring-blocks-make-live-ones-late.md) | a tester of [ME3](me3-hiccups-slow-down-catch-up.md)'s fix |
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
+| [A producer that signs one stream in both formats has honest relays cut off](two-formats-share-an-anchor.md) | a second reader |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
-## Partly fixed (53)
+## Partly fixed (48)
 
 | Bug | Found by |
 |---|---|
 | [Session keys are not wiped](admitted-session-keys-not-wiped.md) | outside review |
-| [B1. A window of far heights erases the chain's blocks](b1-window-of-far-heights-ends-the-chain.md) | the project |
 | [B11. What an upgrade cannot carry over](b11-upgrade-without-directories.md) | the project |
 | [B12. A roster that was put is dropped after a lost disk](b12-given-roster-is-dropped.md) | the project |
-| [B2. A position that is far too high takes away a node's guard](b2-far-position-removes-the-guard.md) | the project, as a documented limit |
 | [B24. A height that the operator gives too low can be signed again](b24-false-word-frees-a-height.md) | the project |
 | [B4. Over a third of the producers, or whoever adds the last key, can lead nodes astray](b4-keepers-lead-nodes-astray.md) | the project, as [the cost of an earlier fix](c05-one-producer-erases-nodes.md) |
 | [B59. Some requests get "ask again" where no try can succeed](b59-ask-again-for-ever.md) | the project, as a cost of other fixes |
 | [B61. The cryptography is unaudited, and the newest kernels had not run under a sanitizer](b61-curve-code-is-unaudited.md) | the list of known bugs |
 | [B68. A stream that ends with other bytes, or a second set of manifests, leaves no evidence](b68-faults-that-leave-no-evidence.md) | the project |
-| [B9. Deliveries are lost if both copies of the log lose them](b9-both-copies-lose-records.md) | the project |
 | [A BBR flow on the producer's line makes every block late](bbr-flow-starves-a-producer.md) | outside review |
 | [C3 = P6. With few holders, catch-up takes far over 60 s](c03-catch-up-from-few-holders.md) | outside review |
 | [C21. Two hostile members hide a far holder from a search](c21-false-offers-hide-a-holder.md) | outside review |
@@ -175,7 +162,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [K9. A node exchanges pieces of one block with more than twelve peers](k09-more-than-twelve-peers.md) | outside review |
 | [K11. An honest producer is refused after a restart, and its block is late](k11-producer-is-refused-after-a-restart.md) | outside review |
 | [K13. The checker's excuses passed real breaches](k13-checker-passes-breaches.md) | outside review |
-| [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [KD6. Two witnesses that have inherited a stray keep each other from refuting it](kd6-second-heir-keeps-a-stray.md) | a tester of [KA2](ka2-inherited-stray-shuts-out-a-block.md)'s fix |
 | [M11. A bad piece can go unseen, so its sender is not cut off](m11-bad-pieces-go-unseen.md) | outside review |
 | [MB3. After an outage, small messages take the whole uplink, and large ones are lost](mb3-backlog-of-messages-takes-the-uplink.md) | a tester of the clients |
@@ -196,10 +182,25 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A delay that rises under load is taken for a queue, and blocks take up to 22 s](rising-delay-cuts-the-downlink.md) | a tester of the promises, and traced by a tester of the fix of [K5](k05-wandering-delays-break-lean.md) |
 | [SR5. A sparse chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md) | a tester of the fixes to the store and rosters |
 | [T22. A producer behind a closed NAT confirms nothing if a third of its witnesses are behind one too](t22-closed-nats-stop-confirmations.md) | a tester of the promises |
-| [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 | [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
+
+## Assumptions (9)
+
+[A second reading](../second-reading-0.6.md#the-sixteen-assumptions) found no cure for these, or for what is left of them. The guarantees state each.
+
+| Bug | Found by |
+|---|---|
+| [An image of a running producer can sign an unconfirmed height again](image-of-a-running-producer-signs-again.md) | the project, in the design of [numbered starts](../numbered-starts.md) |
+| [B1. A window of far heights erases the chain's blocks](b1-window-of-far-heights-ends-the-chain.md) | the project |
+| [B2. A position that is far too high takes away a node's guard](b2-far-position-removes-the-guard.md) | the project, as a documented limit |
+| [B52. A client that has lost a broken stream's bytes cannot fill that height](b52-broken-stream-binds-its-height.md) | the project |
+| [B67. A hostile producer's early blocks use up their heights](b67-early-blocks-use-up-heights.md) | the project, as a documented limit |
+| [B77. A node with an empty or old disk delivers blocks again](b77-lost-disk-delivers-again.md) | the project |
+| [B9. Deliveries are lost if both copies of the log lose them](b9-both-copies-lose-records.md) | the project |
+| [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
+| [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 
 ## Fixed (498)
 

@@ -1,6 +1,6 @@
 # B1. A window of far heights erases the chain's blocks
 
-**Status:** partly fixed. **Found by:** the project. The outside tester of the others' leads showed it.
+**Status:** what is left is [an assumption](../../docs/guarantees.md#what-is-trusted). **Found by:** the project. The outside tester of the others' leads showed it.
 
 **How it showed.** Blocks 1 to 10 were confirmed, and the sole producer then signed 140 blocks from height 2^40. Block 10 was a 404 by hash, and a new key got 409 at 11. With 40 such blocks the new key cured it. Real processes.
 
@@ -20,3 +20,5 @@ Nodes see the same until the roster changes, so once their disks are full they m
 - They take no more. Then a sole producer needs a position or a person.
 - They remove far blocks above the watermark. Then a delivered block is not readable until the watermark passes it.
 - They raise the watermark. Then the lower heights are closed, or else a 410 is not final.
+
+**[Second reading for 0.6](../second-reading-0.6.md#the-sixteen-assumptions)** (model-labelled, by reading). No cure. A node could keep the window below a leap for good, but a key that walks away in steps of 64 makes no leap, and looks like a fast chain.

@@ -1,6 +1,6 @@
 # B11. What an upgrade cannot carry over
 
-**Status:** partly fixed, and no fix is possible for the rest. **Found by:** the project.
+**Status:** partly fixed. **Found by:** the project.
 
 **How it showed.** Other nodes could not fetch the blocks in a directory of 0.1.0. A confirmed block may be forgotten if most nodes upgrade with empty directories, and a roll-back needs empty ones.
 
@@ -20,3 +20,6 @@
   So the directory must shut it out. An empty directory at least counts as a lost disk, which the witnesses allow for.
 
 `a_quorum_that_starts_without_its_directories_forgets_no_confirmed_block` in `crates/rhizome-lab/tests/control_plane/foundings.rs` is expected to fail.
+
+**[Second reading for 0.6](../second-reading-0.6.md#the-sixteen-assumptions)** (model-labelled, by reading). The empty directories have a cure. The input from outside can default to the safe side: a witness founds a network only if its directory has a mark, which `rhizome init` or a flag writes and the first epoch uses up.
+An empty directory then waits, with or without a `genesis` line. The cost is one step for whoever starts a new network from a bare roster. If every holder is gone, or after a roll-back, nothing helps. Untried.

@@ -14,3 +14,6 @@
 **Cost.** None.
 
 **Second reading** (model-labelled, by reading). The argument holds only for an answer from memory. A request for "ready" could poll the witnesses afresh, as a 404 does, which would meet the 2 s and send nothing unasked. That is untried.
+
+**[Second reading for 0.6](../second-reading-0.6.md#the-sixteen-assumptions)** (model-labelled, by reading). It has a cure where it matters. `/readyz` and `ready()` can wait for a poll that began after the request, as a 404 does, and requests that come together can share one.
+That costs a round trip, and polls only at nodes that are asked. The vouchers of the switch `quiet` are meant to end the 40 s of drawn seats. Any answer still ages on its way to the client. Untried.

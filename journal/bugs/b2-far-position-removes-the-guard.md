@@ -1,6 +1,6 @@
 # B2. A position that is far too high takes away a node's guard
 
-**Status:** partly fixed. **Found by:** the project, as a documented limit.
+**Status:** what is left is [an assumption](../../docs/guarantees.md#what-is-trusted). **Found by:** the project, as a documented limit.
 
 **How it showed.** By reading: after such a position, or one step of the clock, a producer's far blocks counted towards the window until the node restarted.
 
@@ -16,3 +16,5 @@
 No rule can cure that: the same calls and blocks are a true leap to a new epoch. Nor can a lower position take the higher back, since hosts may name heights in any order.
 
 `hosts_that_go_on_from_a_wrong_position_lose_no_confirmed_block` in `crates/rhizome-lab/tests/control_plane/watermark.rs` is expected to fail.
+
+**[Second reading for 0.6](../second-reading-0.6.md#the-sixteen-assumptions)** (model-labelled, by reading). No cure. To wait for the witnesses' positions would guard one mistaken host, but not hosts that share the mistake, and the node would then trust others above its own consensus.

@@ -16,3 +16,7 @@
 A node without a host has only their word. A higher threshold would let as many fewer [stop it](e01-relays-stall-without-keepers.md) by merely being down.
 
 `two_producers_of_five_cannot_erase_a_relay_either` in `crates/rhizome-lab/tests/control_plane/hostless.rs` is expected to fail.
+
+**[Second reading for 0.6](../second-reading-0.6.md#the-sixteen-assumptions)** (model-labelled, by reading). It has a cure wherever most witnesses have a position. Two producers of five can be 2 members of 3,000, far within the witnesses' third.
+A node without a host already reads which heights the witnesses hold. Let it go on admitting blocks on the keepers' word, but prune only for blocks that over a third of the witnesses hold at heights which their own hosts have named.
+It must remember on disk that most witnesses have had a position, so that silence does not bring the keepers' rule back. Where few have one, as in the test, the assumption stays. Untried.

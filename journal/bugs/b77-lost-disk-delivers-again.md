@@ -1,6 +1,6 @@
 # B77. A node with an empty or old disk delivers blocks again
 
-**Status:** open, and no fix is possible within the promises. **Found by:** the project.
+**Status:** [an assumption](../../docs/guarantees.md#limits-of-the-design). **Found by:** the project.
 
 **How it shows.** A node delivers a block, loses its disk, catches up, and delivers the block a second time.
 
@@ -12,3 +12,5 @@
 **Test.** The tests of empty and old disks in `crates/rhizome/tests/processes/faults.rs` check that 410. `a_node_with_an_empty_disk_delivers_no_block_a_second_time` beside them is expected to fail.
 
 **Second reading** (model-labelled, by reading). The argument holds. Only the client knows whether it has read a delivery, so the node must choose between a repeat and an omission.
+
+**[Second reading for 0.6](../second-reading-0.6.md#the-sixteen-assumptions)** (model-labelled, by reading). No cure. Cursors that name heights would let the client say what it has, but that is the client's own record again.

@@ -14,3 +14,6 @@ Blocks that this witness confirms alone can be at any nodes, so no list of sourc
 **Test.** `a_witness_that_is_a_quorum_returns_from_an_empty_disk_after_a_handover` in `crates/rhizome-lab/tests/control_plane/heavy_witnesses.rs` is expected to fail.
 
 **Second reading** (model-labelled, by reading). "No list is enough" is not shown. A witness that waits for every member misses a block only if no member has it any longer, and a refounding does no better then. That would cure the run above, and is untried.
+
+**[Second reading for 0.6](../second-reading-0.6.md#the-sixteen-assumptions)** (model-labelled, by reading). It has a cure. The attempt that was undone *vouched* at old heights. Let the witness wait until every member has answered, and then *close* every height up to the highest that any has shown, as a refounding does by the operator's word.
+It can then confirm no loser. A block that it confirmed was also at its producer and at `publish_copies` others, so it is missed only if all of those have lost their disks too. With a member away it stalls as today. Untried, and it needs a model first.

@@ -1,6 +1,6 @@
 # An image of a running producer can sign an unconfirmed height again
 
-**Status:** open. **Found by:** the project, in the design of [numbered starts](../numbered-starts.md).
+**Status:** [an assumption](../../docs/guarantees.md#limits-of-the-design). **Found by:** the project, in the design of [numbered starts](../numbered-starts.md).
 
 **How it shows.** A running producer's disk is copied. It then signs a block or a beginning that reaches no witness which answers later. The copy is restored, passes its start, and signs other bytes at that height. Simulated.
 
@@ -12,3 +12,5 @@ A quorum's record of each signature would mend it. That adds a round trip to eac
 **Test.** `an_image_of_a_running_producer_signs_no_unconfirmed_height_again` in `crates/rhizome-lab/tests/control_plane/starts.rs` is expected to fail.
 
 **Second reading** (model-labelled, by reading). The argument holds for an image of the whole device. A copy of the files has other inodes and birth times, so a claim that recorded those could expose `cp`, `tar` and `rsync`. That is untried, and would also stop a directory that was only moved.
+
+**[Second reading for 0.6](../second-reading-0.6.md#the-sixteen-assumptions)** (model-labelled, by reading). No cure. A quorum could reserve heights ahead, at no cost to a block. But every kill would then burn the reserved heights, and a producer that is cut off would stop at their end.

@@ -1,6 +1,6 @@
 # KB1, KB3. Validators of the simplex example fork with old or empty disks
 
-**Status:** partly fixed. **Found by:** a tester of the clients, on real processes.
+**Status:** what is left is [an assumption](../../docs/guarantees.md#limits-of-the-design). **Found by:** a tester of the clients, on real processes.
 
 **How it showed.** A former founder started from a backup while the others were paused, and executed 35 other blocks. And two validators with empty disks finalised a second chain from view 1, at which their three followers exited.
 
@@ -21,3 +21,5 @@
 
 No fix is possible for the first. A final block is stored by the validators that voted for it, and all of those disks are gone. Any chain that went on would contradict the certificate, so there is no expected failure either.
 The second ends by itself: `validators_that_have_all_lost_their_disks_go_on_*` passed 12 of 12 runs.
+
+**[Second reading for 0.6](../second-reading-0.6.md#the-sixteen-assumptions)** (model-labelled, by reading). No cure for the first cause. Votes that wait for a follower's copy would only move the limit, and let followers stop the chain.

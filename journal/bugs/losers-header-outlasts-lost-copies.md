@@ -10,3 +10,6 @@ A minute after the heal, six former witnesses and producers have the block. The 
 **Fix.** None was tried. Ask for the block by hash.
 
 **Test.** `that_block_comes_once_its_first_witnesses_are_in_reach_again` in `crates/rhizome-lab/tests/control_plane/worst_cases/fetched_rivals.rs` is expected to fail.
+
+**[Second reading for 0.6](../second-reading-0.6.md#the-sixteen-assumptions)** (model-labelled, by reading). It has a cure. The new witnesses were handed the block's name, six members in reach have the bytes, and a request by hash finds them.
+So a witness that keeps a name without its block should make that request itself, again and again with a growing pause, while the height is in its window. Once most hold the block, the other nodes follow as at any disputed height. Untried.

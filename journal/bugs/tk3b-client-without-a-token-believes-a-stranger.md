@@ -1,6 +1,6 @@
 # TK3b. A client that finds no token believes a stranger on its node's port
 
-**Status:** partly fixed. It is fixed for a client that has the node's settings. No fix is possible for one that has only an address. **Found by:** a tester of the fixes to the clients.
+**Status:** what is left is [an assumption](../../docs/guarantees.md#limits-of-the-design). It is fixed for a client that has the node's settings. **Found by:** a tester of the fixes to the clients.
 
 **How it showed.** The node is down, and its `api-token` is lost or unreadable, or the client has only an address. A local program takes the port, names the node's public key and answers 201. `publish` exits with 0. This is the rest of [TK3](tk3-failed-proof-is-believed.md).
 
@@ -16,3 +16,5 @@ The listener's user does not decide it either, since root rightly calls a servic
 **Test.** `settings_whose_token_is_lost_*` and `neither_an_open_api_nor_an_unreadable_key_*` in `crates/rhizome/tests/processes/impostors.rs`. `an_address_alone_tells_a_node_from_a_stranger` is expected to fail.
 
 **Cost.** With settings, a client no longer reaches an open node of 0.4.0, and a user who cannot read the key file must leave the settings out to publish at an open node.
+
+**[Second reading for 0.6](../second-reading-0.6.md#the-sixteen-assumptions)** (model-labelled, by reading). No cure. Any proof needs something that the client knew beforehand, and then it has more than an address.

@@ -1,0 +1,90 @@
+# Second reading for 0.6
+
+A model that wrote none of these changes compared the tests with `a8bd9de4`, and read the batch check and the compact format. All verdicts are model-labelled, and come from reading unless a run is named.
+
+**It found one new bug: [a hostile producer can have honest relays cut off](bugs/two-formats-share-an-anchor.md).** The new weights are sound.
+No seed was changed or carved out, no test's limit was raised, and no passing test became an expected failure. But most of the control plane's tests no longer play the default retention, and the checker excuses more than it should.
+
+## Changed tests
+
+### Weaker
+
+| Test | Change | What is lost | What would restore it |
+|---|---|---|---|
+| `Net::new` of the control plane, and so the wide histories; `Net::config` of `disk_faults.rs`; two cases of `audit/power_cases.py` | **Workload:** `retain_seconds = 0`. | The stories and assertions are as before, but they used to test the default. Now no random history and no sweep of disk faults has a tail, though playing the tests with one once showed four faults. | Play the wide histories a second time with `keeping_young_blocks`. |
+| The checker's `silent_gap` | **A new excuse:** a window of later deliveries demands a gap only for a block that is older than `retain_seconds`. | The excuse is true, but nothing replaces the demand. `Retention::keeps` still counts blocks, so a young block below the window is owed neither as a delivery nor as a gap. In a run of under two minutes only a 410 can show a silent loss there. The checker's own tests set 0. | Let `keeps` hold for a young block within the tail's bytes, and test the checker with 120 s. |
+| `a_fast_chain_leaves_at_most_160_files_on_a_disk` and the test after it | **Timing,** changed after a failure at 161: the disk lags by two blocks, and not by 100 ms. | Blocks that bunch up. The old test was wrong, since its harness lacks the node's wait for a place, and the new one does what the comment always said. But it is not as strict. | `a_disk_that_is_slow_to_prune_*` in `disk_faults.rs` holds a real node to the bound, at a producer only. A relay there would close the rest. |
+| `nor_does_it_while_the_pruned_blocks_linger`, and `a_block_under_a_false_skip_*_while_it_lingers` | Their text is unchanged. | Nothing lingers now, and their nets have no tail. So the confirmed block is simply gone, as in their twins, and the branch in which it is delivered is no longer played. | Build their nets with `keeping_young_blocks` too, and wait the tail out before the last assertion. |
+| `return_to_a_fast_chain`, `lost_behind_one_far_pin`, `large_blocks_lacked` | They keep the default, which now has a tail. | True of the default, as before. But the race that they were written for lasts 120 s in place of 7, so they no longer notice a slower catch-up. | Bound the time in which the node catches up. |
+| `a_hidden_producer_goes_on_while_*` | No 201 while one of two witnesses is down. | The promise is weaker by design, and the changelog says so. That 201 was unsound. | Nothing. |
+
+### As strict, or stricter
+
+| Test | Change | Verdict |
+|---|---|---|
+| The three of ND1 in `returns.rs` | Moved to `stable_quorums.rs`. | True replacements. One witness refuses the block, so three holders include the returned one, which is the old assertion. They also demand a 201 in the end. |
+| The four on one of two witnesses | Unconfirmed first, and then 200 at both. | True replacements, and stricter. That a block which 0.5.0 confirmed on one witness survives the upgrade has no test. |
+| 15 other expected failures | They pass. | Stricter. B3's makes the same calls as before. Those for 410 and `forgotten` demand that very answer. |
+| `crowding.rs` | It counts undelivered blocks in place of gaps. | Stricter. |
+| The wide mixes' `ForgottenRefused` | Only a 410 is excused, at a node without the 201. | Stricter: all of that kind were excused. |
+| `Net::request`, and the tests that expect `forgotten` | It tells 424 from 503. | As strict. None may get a 404. |
+| `Net::tell`, the simulator's clients and the gate's `reach` | They give `from`. | As strict: `Reports` gives just what the old rule implied. So no random history has a host that omits it. |
+| The liar in `net.rs` and `lies.rs` | It answers stamped requests, and claims calm and inheritance. | Needed to keep its lies effective. `Net::forger` excuses no cut-off unless a test sets it. |
+| Tests on processes, and `audit/` | 410 for 409 `too_old`, and 202 with `publish_copies = 0`. | As strict. Where both refusals pass, the old 409 covered both codes. `Lineage` in `ordeals.py` still demands 409 for a pruned height, and may be outdated. |
+| The devnet's recorder | A 202 or 410 is `Unknown`. | True of the new answers. A 410 loses the excuses of a refusal. |
+| `a_roster_that_was_put_outranks_*`, `config_check_warns_of_lists_*` | An edit waits, and three witnesses get a warning. | True replacements, with every old assertion that still applies. |
+| `a_full_disk_fetches_the_oldest_blocks_*` | The newer block is fetched too. | True. The rule that stalled is deleted, so it only guards against its return. |
+| The codec's tests | More widths, rows and kinds of weight. | Stricter. |
+| `partial_relays.rs` | A compact twin. | The old test is unchanged. The twin withholds half of each ring, so it does not show that three relays with only pairs suffice. |
+| Pinned frames, formats, and new fields in harnesses | | Mechanical. |
+
+A new test of a frozen producer was deleted because it passed without the rule. So the claim that a freeze ends a receipt's calm has no test.
+The lab's `flattener` is honest under the compact format, which has no room for its coefficients. No scenario file and nothing in `.ci` was changed.
+
+## The weights
+
+**A batch with an invalid piece passes with probability at most 2^-40, and the check of one piece is exact.** [The manual](../docs/security.md#a-batch-is-as-good-as-its-pieces-but-for-2-40) says what the code does.
+
+- A short weight is uniform on 1 to 2^40.
+- A sparse weight has 10 signs and 10 of 42 slots. Its form is non-adjacent, so no two choices have one value. Floyd's draws are the exact digits of a fraction of 54 bits, so each of the 42!/32! sequences comes from at most 4 values, and each choice from 10! sequences.
+  No weight is likelier than 4 × 10! / 2^64, which is 2^-40.2. The build asserts that.
+- No weight is zero, and all are far below the group's order. So one piece passes only if it is valid.
+- Each piece draws its own word. The kind of weight depends on the batch and on a cache, never on a draw, so a sender that steers it gains nothing.
+- An equation has at most 1,024 pieces. That keeps the weights' sum within the 2^61 of `weighted_sum`, and the multipliers within 2^76. A longer batch needs each of its equations to hold.
+- Pieces are checked one by one only while that is cheaper, so large coefficients cannot make a check dear.
+
+The vector arithmetic below that was not read.
+
+## The compact format
+
+| Through | Finding |
+|---|---|
+| The format | **[A stream's anchor does not cover it](bugs/two-formats-share-an-anchor.md),** so the manual's "an honest node is never blamed" is false for now. Other blocks are bound to their header's digest, which does. |
+| An unknown format | It is declined before any signature is checked. So any neighbour can raise the alert `RhizomeUnknownFormat`, and send such headers without penalty. The replies are rationed. |
+| The width | `carries` bounds it, and `names` ties it to the generators' length and hash. A producer can choose 45 where the head is long or the path is IPv6. Every piece of its own block is then fragmented, which costs datagrams and blames nobody. |
+| The generators | A header names a prefix by its hash. Invalid ones beyond the needed prefix are dropped, which makes a wider header foreign. |
+| Coefficients | Parsed rows fit their bits, `take_in` keeps sums within them, and `of_source` uses ±4 only up to 12 pieces, which have 6 bits. So `pack` cannot panic. Rows that the rank counts do decode. A peer can send rows so large that stairs go out unmixed, which is still valid. |
+| Runs | A run has at most 64 pieces, so its heads are of one length. Stairs never outnumber the rows. |
+
+No panic was found, and no way to make a node send an invalid piece.
+
+## The sixteen assumptions
+
+Nine have no cure, and are now lines of [the guarantees](../docs/guarantees.md#limits-of-the-design). Seven have one, in whole or in part, and stay listed. Each page has the argument. No cure was built or modelled.
+
+| Entry | Verdict |
+|---|---|
+| [B1](bugs/b1-window-of-far-heights-ends-the-chain.md), [B2](bugs/b2-far-position-removes-the-guard.md) | None. A trusted party's lie looks like a true leap. |
+| [B67](bugs/b67-early-blocks-use-up-heights.md), [B52](bugs/b52-broken-stream-binds-its-height.md) | None. To free the height breaks one block for each height. |
+| [B77](bugs/b77-lost-disk-delivers-again.md), [B9](bugs/b9-both-copies-lose-records.md), [KB1](bugs/kb1-simplex-validator-with-an-old-disk-forks.md) | None. Every copy of the fact is gone. |
+| [TK3b](bugs/tk3b-client-without-a-token-believes-a-stranger.md) | None. An address proves nothing. |
+| [The image of a running producer](bugs/image-of-a-running-producer-signs-again.md) | None that lets a killed or cut-off producer go on. |
+| [The loser's header](bugs/losers-header-outlasts-lost-copies.md) | **Cure:** a witness that keeps only a name goes on searching by hash. This is the smallest. |
+| [B19](bugs/b19-ready-outlasts-a-cut.md) | **Cure:** a request for "ready" waits for a fresh poll. |
+| [B11](bugs/b11-upgrade-without-directories.md) | **Cure:** only a marked directory founds a network. |
+| [CO4](bugs/co4-one-lying-pin-denies-a-block.md) | **Cure:** pins pass on the witnesses' signed word. |
+| [B4](bugs/b4-keepers-lead-nodes-astray.md) | **Cure,** where most witnesses have a position: prune only on their word. |
+| [G6](bugs/g6-large-witness-never-returns.md) | **Cure,** once all members answer: close the old heights, and vouch for none. |
+| [G7](bugs/g7-two-of-three-stall-after-a-restart.md) | **Cure,** if the third went first: the two record that only they confirm. |
+
+The tests of the nine stay expected failures, since they mark where the guarantees end.
