@@ -114,7 +114,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [What a witness holds](custody.md) | current | |
 | [The `genesis` line](genesis-line.md) | current | |
 | [Unconfirmed blocks](unconfirmed-blocks.md) | current | |
-| [Lookouts](lookouts.md) | current | |
+| [Lookouts](lookouts.md) | current | [idling](idling.md) |
 | [Skips](skips.md) | current | |
 | [Asking for names](inquiries.md) | current | |
 | [A pin's tallies](tallies.md) | current | |
@@ -137,6 +137,8 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [The packet thread](packet-thread.md) | current | |
 | [On crowded machines](crowding.md) | current | |
 | [The packet thread on a beat](beat.md) | current | |
+| [Idling](idling.md) | current | |
+| [Checking stored blocks](scrubbing.md) | current | |
 | [Several cores](cores.md) | current | |
 | [Real hosts](real-hosts.md) | current | |
 | [The key of direct datagrams](direct-key.md) | current | |

@@ -6,7 +6,7 @@
 
 **Cause.** The witnesses' word is good for 5 s, and a node asks for it every 2 s. [The manual](../../docs/guarantees.md#ready-and-404) promises those 5 s. Where seats are drawn, [a few nodes need 40 s](cut-around-the-seats.md).
 
-**Fix.** None was tried. No node sees a cut at once, unless each confirmation waits for every node's word to expire. A shorter time is possible: it takes more polls, and fewer lost ones would make a sound node unready.
+**Fix.** [Vouchers](../idling.md) end the 40 s, behind a switch. None was tried for the 5 s. No node sees a cut at once, unless each confirmation waits for every node's word to expire. A shorter time is possible: it takes more polls, and fewer lost ones would make a sound node unready.
 
 **Test.** `nor_are_they_after_2_s` in `crates/rhizome-lab/tests/control_plane/readiness.rs` is expected to fail. The test before it holds the node to 5 s, and so does the lab's `up-to-date`.
 `a_node_that_is_cut_off_together_with_its_lookouts_*` in `worst_cases/lookouts.rs` beside it shows drawn seats going beyond those, and is expected to fail too.
