@@ -49,6 +49,8 @@ A function that runs once a turn costs about as much as one that runs for every 
 | | Mixed | 0.94, 0.95 | |
 | For glibc's heap alone | Mixed | 0.94, 0.98 | |
 | **Profile-guided optimisation** | Mixed | 0.96, 0.96 | `scripts/guided-build.sh` |
+| That script's binary, both with huge pages | Mixed | 0.94, 0.96, and 0.94 with IFMA | Only the other build had frame pointers, which may be a point of that. |
+| The same, with a profile that lacked the nodes' counts | Mixed | 1.09 to 1.19 | A devnet kills its nodes, which then write none. The script stops them first. |
 | **Fat LTO, and one unit for each crate** | Mixed | 0.97, 0.98 | In the profile `dist`. Its last step takes minutes on one core, so `release` is as it was. |
 | The program's text on huge pages too, from a tmpfs | Mixed | 0.97, 0.99, 0.98 | No. A private copy of the text would cost each node 16 MiB, and needs writable code. |
 | A stack of the last 15 freed objects of each size, before mimalloc | Mixed | 1.00, 0.99 | No |
@@ -59,6 +61,7 @@ A function that runs once a turn costs about as much as one that runs for every 
 and the p99 from 2,411 to 2,497. Both are within the noise, and the p99 was better in three rounds. One earlier trial had a p99 that was 70 to 85 ms worse, so the stand-in should check this.
 
 They cost memory. In a devnet of four, two relays with them had 107 MiB after 30 s and levelled off at 142, beside one without at 82 and 125.
+The trim after ten minutes split 36 of their 122 MiB of huge pages, and the kernel had not joined them again 90 s later. We did not measure what that costs.
 A fault on a huge page may also wait while the kernel compacts memory. That happens only while a heap grows, and we did not test a fragmented machine.
 
 ## A gain that was none
