@@ -3,7 +3,7 @@
 //! A witness gives no receipt for a block that it has only inherited at an open height. So the block had its receipt
 //! before the start or never, and a denial counts although its witness has inherited the block since.
 //!
-//! A denial from before the start is no promise, since a disk that has [saved](Saved) it may be a backup from before
+//! A denial from before the start is no promise, since a disk that has [saved](SavedDenials) it may be a backup from before
 //! the block was confirmed. So it counts only at a witness whose old disk is beyond the bound on faults anyway, and only
 //! while the denier says that it has merely inherited the block.
 
@@ -12,14 +12,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use rhizome_overlay::PublicKey;
 use rhizome_wire::names::{BlockName, Height};
 
+use super::record::SavedDenials;
 use super::sources::{Candidate, Sources};
 use crate::table::Table;
 
 /// The most blocks whose deniers a record has.
 const MAX_SAVED: usize = 32;
-
-/// The deniers of inherited blocks, with a bit for each of the epoch's witnesses, in the order of their keys.
-pub(super) type Saved = BTreeMap<BlockName, u64>;
 
 #[derive(Default)]
 pub(super) struct Denials {
@@ -82,7 +80,7 @@ impl Denials {
     }
 
     /// What the candidate's record should have, so that a restart does not forget who has denied its inherited blocks.
-    pub fn to_save(&self, candidate: &Candidate<'_>, table: &Table) -> Saved {
+    pub fn to_save(&self, candidate: &Candidate<'_>, table: &Table) -> SavedDenials {
         let mut saved = candidate.denials.clone();
         saved.retain(|name, _| name.height > table.floor());
         let inherited =

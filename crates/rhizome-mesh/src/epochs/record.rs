@@ -1,11 +1,12 @@
 //! What a disk holds of the epochs.
 
+use std::collections::BTreeMap;
+
 use bytes::{Buf, BufMut, Bytes};
 use rhizome_wire::names::{BlockName, Height};
 use rhizome_wire::spans::Span;
 use rhizome_wire::wire::{Phase, take};
 
-use super::denials;
 use super::epoch::Epoch;
 use crate::limits::Limits;
 
@@ -14,6 +15,9 @@ use crate::limits::Limits;
 const LAYOUT: u8 = 4;
 /// The phases that a record can have, by their bytes on disk.
 const PHASES: [Phase; 4] = [Phase::Empty, Phase::Migrated, Phase::Between, Phase::InOffice];
+
+/// The deniers of inherited blocks, with a bit for each of the epoch's witnesses, in the order of their keys.
+pub(super) type SavedDenials = BTreeMap<BlockName, u64>;
 
 /// A node acts on a record, and tells others of it, only once its disk has synced the record.
 #[derive(Clone)]
@@ -25,7 +29,7 @@ pub(super) struct Record {
     /// The disk's origin was [`Origin::Copies`](crate::Origin::Copies). The host forgets that once it has a record.
     pub is_from_copies: bool,
     pub limits: Limits,
-    pub denials: denials::Saved,
+    pub denials: SavedDenials,
     /// The blocks that release 0.4.0 took office without. They are sought after the start, and never written back.
     pub unfetched: Vec<BlockName>,
 }

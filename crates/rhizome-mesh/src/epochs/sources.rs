@@ -9,8 +9,8 @@ use rhizome_overlay::{PublicKey, Roster, Standing, Votes, WitnessSet};
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Phase, Post};
 
-use super::denials;
 use super::epoch::Epoch;
+use super::record::SavedDenials;
 use crate::limits::Limits;
 use crate::survey::Sheet;
 
@@ -65,7 +65,7 @@ pub(super) struct Candidate<'a> {
     /// The limits that it has from earlier epochs.
     pub limits: &'a Limits,
     /// Who had denied its inherited blocks, as its record says.
-    pub denials: &'a denials::Saved,
+    pub denials: &'a SavedDenials,
     /// The members that this node has cut off.
     pub cut_off: &'a [PublicKey],
     /// What other members have last said of their epochs. A cut takes none of that back.
