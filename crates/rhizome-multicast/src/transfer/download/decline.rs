@@ -26,9 +26,6 @@ pub(super) const PERIOD: Duration = Duration::from_millis(10);
 
 /// How many generations come from one of a stripe to the next.
 const ROUND: u32 = STRIPES as u32;
-/// A node with no [allowance](Forecast::allowance) is among the last to have the block. It keeps what is due up to this
-/// long after it should have enough, since forecasts err by as much.
-const MARGIN: Duration = Duration::from_millis(40);
 
 /// The generations to decline now.
 pub(super) fn needless<B: Backend>(view: &View<'_, B>, generations: &[Pending]) -> Vec<usize> {
@@ -68,8 +65,11 @@ pub(super) fn needless<B: Backend>(view: &View<'_, B>, generations: &[Pending]) 
         return Vec::new();
     }
     let enough_at = *coming.select_nth_unstable(last).1;
-    let cut = enough_at + MARGIN.saturating_sub(forecast.allowance);
-    optional.into_iter().filter(|&(_, due)| due > cut).map(|(generation, _)| generation).collect()
+    optional
+        .into_iter()
+        .filter(|&(_, due)| due > enough_at)
+        .map(|(generation, _)| generation)
+        .collect()
 }
 
 struct Forecast<'a, B: Backend> {

@@ -125,13 +125,6 @@ fn parity_is_kept_for_all_that_a_stuck_stripe_has_yet_to_bring() {
 }
 
 #[test]
-fn a_node_that_is_among_the_last_keeps_parity_that_is_due_soon_after_enough() {
-    let mut node = Node::thrifty(PARITY);
-    node.play(on_time(60) + 200, |generation| on_time(generation) + 200);
-    assert_eq!(node.declined(), []);
-}
-
-#[test]
 fn a_repair_is_awaited_in_place_of_parity_but_not_for_long() {
     let short = |generation| if generation == 80 { 9999 } else { on_time(generation) };
     let mut node = Node::thrifty(PARITY);
