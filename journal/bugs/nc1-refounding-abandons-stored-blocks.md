@@ -9,6 +9,6 @@ A producer with a new disk marked up to 70 confirmed blocks that it had fetched,
 
 **Fix.** A witness that has stored the block says so as it refuses a receipt, and that counts towards the mark `.spare`. A height that most witnesses have pruned still gets the other mark, since nobody can vouch for a second copy.
 
-**Test.** `a_block_that_all_witnesses_of_a_refounding_have_stored_is_spare` and the three tests after it, in `crates/rhizome-lab/tests/control_plane/foundings.rs`.
+**Test.** `a_block_that_all_witnesses_of_a_refounding_have_stored_is_spare` and the four tests after it, in `crates/rhizome-lab/tests/control_plane/foundings.rs`.
 
 **Cost.** A block that some witnesses keep, and too few, is set aside up to 10 s later.

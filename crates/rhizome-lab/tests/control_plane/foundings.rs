@@ -302,6 +302,21 @@ fn so_is_one_whose_producer_has_a_third_of_the_stake_and_has_closed_the_height_i
 }
 
 #[test]
+fn so_is_one_that_such_a_producer_has_fetched_after_a_lost_disk() {
+    let mut all = members(4, 1);
+    all[0].stake = 2;
+    let mut net = running(4, roster(all.clone(), Schedule::Any));
+    confirm_all(&mut net, [1]);
+    net.reload(&refounded(roster(all, Schedule::Any), 1));
+    net.run(20_000);
+    net.wipe(0);
+    net.start(0);
+    net.run(120_000);
+    let marks = &net.nodes[0].disk.abandoned;
+    assert!(marks.values().all(|&is_spare| is_spare), "only an operator can remove it");
+}
+
+#[test]
 fn a_block_that_the_witnesses_of_a_refounding_lack_is_not_spare() {
     let mut net = running(7, staked(7, 0..4));
     (2..4).for_each(|node| net.stop(node));
