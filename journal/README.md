@@ -30,6 +30,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Feedback](feedback.md) | current | |
 | [When all are slow, nobody is to blame](blame.md) | current | |
 | [Datagrams](datagrams.md) | current | |
+| [Thrift](thrift.md) | current | |
 | [Repair](repair.md) | partly superseded | [one rule for a timeout](timeouts.md), [asking for what is lacking](lacking.md), [twelve peers](twelve-peers.md) |
 | [Patience](patience.md) | history | [one rule for a timeout](timeouts.md) |
 | [Slow nodes](slow-nodes.md) | current | |

@@ -17,7 +17,7 @@ pub struct Preview {
     pub format: bool,
 
     /// A node declines generations that would come too late, and a leaf with time to spare gets thin bursts. That saves
-    /// about 700 of a relay's datagrams for a block of 8 MiB. It is off only until the fault tests have passed with
+    /// 400 to 800 of a relay's datagrams for a block of 8 MiB. It is off only until the fault tests have passed with
     /// their new seeds: turn it on where datagrams or bytes are dear. See `journal/thrift.md`.
     pub thrift: bool,
 
