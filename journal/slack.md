@@ -1,6 +1,6 @@
 # Old blocks get the slack
 
-**With `preview.slack`, a node neither sends nor requests an old block while a live one can still be on time. Old blocks keep a quarter of the time.** After a simulated heal on crowded machines, the p99 of live blocks fell from 2.40 to 1.33 s, and catching up took 25 s for 19.
+**With `preview.slack`, a node neither sends nor requests an old block while a live one can still be on time. Old blocks keep a quarter of the time.** After a simulated heal on crowded machines, the p99 of live blocks fell from 2.40 to 1.35 s, and catching up took 25 s for 19.
 
 ## The problem
 
@@ -16,7 +16,7 @@ Among 2,965 real nodes, untouched nodes went from 1,370 to 2,010 ms when a sixth
 | A sender's window holds two least round trips and 120 ms at its measured rate. | The mesh's `turns/in_slack.rs` |
 | After a block has taken over 1 s, pulls stop 300 ms before the next. | The same |
 | A block that is sought by hash has a deadline. Its holders do not keep it back, and its windows begin wide. | Both |
-| A late block that lacks more than its tail gives way to a newer one. Only a node's own search makes its missed block urgent. | `turns/mod.rs` |
+| A late block that lacks more than its tail gives way to a newer or a sought one. Only a node's own search makes its missed block urgent. | `turns/mod.rs` |
 
 None of it asks whether the node is starved. When the switch goes on, `turns/by_starvation.rs` and `CATCH_UP_HEADROOM` go, and `Turn` loses `ends_wait` and `expiring_go_on`.
 With the switch off, two scenarios with starved nodes that return gave the same hashes as before.
@@ -34,6 +34,16 @@ All are simulated, with 8 MiB blocks, 30 % loss and three relays on two cores. A
 | | 102 | 2.63 | **1.46** | 135 of 926 | 8 | 20 | 26 |
 | A sixth of 61 die | 101 | 1.62 | 1.62 | 5 of 414 | 5 | | |
 
+Those runs had no exception for blocks that are sought by hash. One came a second late from a holder of a fast chain, so we added the exceptions. **With them, as the code is now, the runs with all faults miss 1.5 s:**
+
+| | Seed | p99, s | Late |
+|---|--:|--:|--:|
+| The cut | 101 | 1.35 | 0 of 862 |
+| All faults | 101 | 1.61 | 16 of 941 |
+| | 102 | 1.55 | 11 of 926 |
+
+We suspect that flooded searches now get past the holders' wait, and did not play each exception by itself.
+
 In the trial that came first, each part was played by itself at the returning nodes, on two seeds:
 
 | | First block's p50, s | Later p99, s |
@@ -50,6 +60,8 @@ That trial gave ME3's node 11 and 22 gaps on two seeds of four. With [blocks kep
 
 - **Deaths are not helped.** No old block moves then. A dead parent is excused as a slow one, and the trial's cure for that made real processes 50 to 190 ms slower at the median.
 - **The checker still breaks `on-time` in these runs, and by more:** 14 and 15 s, for 7 and 8. The trial traced that to a block that the partition left unconfirmed, and that was put again after the heal. It moves as an old block.
-- **A fetch by hash is slower at a starved node that catches up.** In [CP6](bugs/cp6-by-hash-waits-behind-catch-up.md)'s case, ten runs took 2.1 to 3.0 s with the switch off, and 2.5 to 3.8 s with it on, of which six broke `by-hash`. That must be cured before the switch goes on.
+- **A fetch by hash is slower at a starved node that catches up.** In [CP6](bugs/cp6-by-hash-waits-behind-catch-up.md)'s case, ten runs took 2.1 to 3.0 s with the switch off, and 1.9 to 4.7 s with it on, of which five broke `by-hash`. Without the rule that a late block gives way, four runs of four held, which had all broken with it.
+  Wider or narrower windows, and letting no missed block go beside a sought one, did not help. That must be cured before the switch goes on.
+- Two more tests fail with the switch on. `many_blocks_from_a_slow_holder_*` has three blocks take a detour, and in `nodes_that_share_their_cores_recover_from_a_partition` a block took 1,540 ms before the exceptions. Only about 95 tests were played with it.
 - The sender's quarter and the fetcher's are counted apart, and need not coincide.
 - This build has not run on real processes.

@@ -38,24 +38,36 @@ fn a_block_stays_for_two_minutes_and_then_only_the_window_does() {
     assert!(net.nodes.iter().all(|node| node.disk.gaps.is_empty()));
 }
 
+/// Node 5 is away for ten windows of a chain that has 50 blocks a second.
+fn assert_nothing_is_lost(producers: usize, set_away: fn(&mut Net, bool)) {
+    let mut net = started(6, trusted(6, producers));
+    chain(&mut net, 1..=200, 20, &[]);
+    set_away(&mut net, true);
+    chain(&mut net, 201..=1500, 20, &[]);
+    set_away(&mut net, false);
+    chain(&mut net, 1501..=2000, 20, &[]);
+    net.run_until(30_000, |net| net.nodes[5].disk.delivered.len() == 2000);
+    assert_eq!((net.undelivered(5, 1..=2000), &net.nodes[5].disk.gaps), (0, &vec![]));
+}
+
 #[test]
-fn a_node_that_misses_ten_windows_of_a_fast_chain_loses_nothing() {
-    let absences: [fn(&mut Net, bool); 4] = [
-        |net, is_away| net.nodes[5].is_paused = is_away,
-        |net, is_away| net.nodes[5].side = is_away.into(),
-        |net, is_away| if is_away { net.stop(5) } else { net.start(5) },
-        |net, is_away| if is_away { net.wipe(5) } else { net.start(5) },
-    ];
-    for (set_away, producers) in absences.into_iter().zip([5, 1, 3, 5]) {
-        let mut net = started(6, trusted(6, producers));
-        chain(&mut net, 1..=200, 20, &[]);
-        set_away(&mut net, true);
-        chain(&mut net, 201..=1500, 20, &[]);
-        set_away(&mut net, false);
-        chain(&mut net, 1501..=2000, 20, &[]);
-        net.run_until(30_000, |net| net.nodes[5].disk.delivered.len() == 2000);
-        assert_eq!((net.undelivered(5, 1..=2000), &net.nodes[5].disk.gaps), (0, &vec![]));
-    }
+fn a_node_that_is_paused_for_ten_windows_of_a_fast_chain_loses_nothing() {
+    assert_nothing_is_lost(5, |net, is_away| net.nodes[5].is_paused = is_away);
+}
+
+#[test]
+fn nor_does_one_that_is_cut_off() {
+    assert_nothing_is_lost(1, |net, is_away| net.nodes[5].side = is_away.into());
+}
+
+#[test]
+fn nor_does_one_that_is_stopped() {
+    assert_nothing_is_lost(3, |net, is_away| if is_away { net.stop(5) } else { net.start(5) });
+}
+
+#[test]
+fn nor_does_one_that_loses_its_disk() {
+    assert_nothing_is_lost(5, |net, is_away| if is_away { net.wipe(5) } else { net.start(5) });
 }
 
 /// The host is paused with its node, and then executes the blocks in order.

@@ -65,7 +65,9 @@ impl InSlack {
             is_live_first: passing
                 .any(|transfer| transfer.block().lacking() > 0 && !transfer.block().is_own()),
             missed_wait,
-            lost_wait_before: newest_passing.filter(|_| missed_wait),
+            lost_wait_before: newest_passing
+                .max(is_any_sought.then_some(now))
+                .filter(|_| missed_wait),
             ends_wait: true,
             expiring_go_on: false,
         }

@@ -14,7 +14,7 @@ use rhizome_multicast::backend::Backend;
 use rhizome_multicast::neighbourhood::Neighbourhood;
 use rhizome_multicast::slot::{PerSlot, Slot};
 use rhizome_multicast::time::ON_TIME;
-use rhizome_multicast::transfer::{Assembly, Transfer};
+use rhizome_multicast::transfer::Transfer;
 use rhizome_multicast::transfers::Transfers;
 
 use self::by_starvation::ByStarvation;
@@ -45,11 +45,12 @@ pub(crate) struct Turn {
 }
 
 impl Turn {
-    /// Whether a live block gives way to a newer one, because it has missed its time and lacks more than its tail.
-    /// It would make that one late too.
-    pub fn holds_back<B: Backend>(&self, now: Time, block: &Assembly<B>) -> bool {
+    /// Whether a live block gives way to a newer or a sought one, because it has missed its time and lacks more than
+    /// its tail. It would make that one late too. A block that the host waits for by hash has a deadline still.
+    pub fn holds_back<B: Backend>(&self, now: Time, transfer: &Transfer<B>) -> bool {
+        let block = transfer.block();
         let is_lost = |born| now - born > ON_TIME && Some(born) < self.lost_wait_before;
-        block.lacking() > TAIL && block.born().is_some_and(is_lost)
+        block.lacking() > TAIL && block.born().is_some_and(is_lost) && !transfer.is_pressing()
     }
 }
 

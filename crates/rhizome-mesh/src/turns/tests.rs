@@ -53,7 +53,7 @@ impl Node {
 
     fn is_held_back(&mut self, ms: u64, id: BlockId) -> bool {
         let turn = self.review(ms);
-        turn.holds_back(at(ms), self.multicast.transfers.find(id).expect("an open block").block())
+        turn.holds_back(at(ms), self.multicast.transfers.find(id).expect("an open block"))
     }
 }
 
@@ -72,6 +72,28 @@ fn a_block_that_is_late_gives_way_to_a_newer_one_for_as_long_as_that_can_be_on_t
     assert_eq!([2400, 2600].map(|ms| node.is_held_back(ms, older)), [false, true]);
     assert!(!node.is_held_back(2600, newer));
     assert!(!node.is_held_back(3600, older));
+}
+
+#[test]
+fn so_it_does_to_a_sought_one() {
+    let mut node = Node::new();
+    let late = node.open(1, Some(1000));
+    let Multicast { transfers, around, .. } = &node.multicast;
+    let is_held_back = [false, true].map(|is_any_sought| {
+        let turn = node.turns.review(at(2600), (&node.table, transfers), around, is_any_sought);
+        turn.holds_back(at(2600), transfers.find(late).expect("an open block"))
+    });
+    assert_eq!(is_held_back, [false, true]);
+}
+
+#[test]
+fn it_does_not_while_the_host_waits_for_it_by_hash() {
+    let mut node = Node::new();
+    let [older, _] = [(1, 1000), (2, 2000)].map(|(height, ms)| node.open(height, Some(ms)));
+    let Multicast { transfers, around, .. } = &mut node.multicast;
+    let transfer = transfers.find_mut(older).expect("an open block");
+    transfer.seek(at(2500), (SlotSet::default(), None), true, around);
+    assert!(!node.is_held_back(2600, older));
 }
 
 #[test]
