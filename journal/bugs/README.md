@@ -62,7 +62,6 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 
 | What you see | What to do |
 |---|---|
-| `cut-off`: a hostile producer that [signs one stream in both formats](two-formats-share-an-anchor.md) has honest relays cut off. | Remove the producer from the roster. |
 | A third of the members, even with no stake, [can keep a new network from starting](co10-members-without-stake-stop-a-founding.md). | Found it without them, and admit them later. |
 | `cut-off`: [bad pieces that are never used can go unseen](m11-bad-pieces-go-unseen.md), and [a crash can give a polluter another batch](crash-before-a-ban-is-synced.md). On a busy machine [one was once served 27 ms too long](b93-polluter-is-served-late.md). | Nothing. None is used or passed on. |
 | A member beside the producer that sends undecodable pieces, or several that lie about everything, [add about 200 ms to the p99](attackers-cost-over-a-quarter.md). | Nothing. Blocks stay on time. |
@@ -92,7 +91,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each. Findings that are one bug share a file.
 
-## Open (36)
+## Open (35)
 
 | Bug | Found by |
 |---|---|
@@ -130,7 +129,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [NC4. `status` stays degraded at a sound node](nc4-status-stays-degraded.md) | testers of the operator's tools and of the witnesses |
 | [NE2. A starved node on a narrow line gets live blocks late while it catches up](ne2-expiring-blocks-make-live-ones-late.md) | a tester of [ME3](me3-hiccups-slow-down-catch-up.md)'s fix |
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
-| [A producer that signs one stream in both formats has honest relays cut off](two-formats-share-an-anchor.md) | a second reader |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
 ## Partly fixed (48)
@@ -202,10 +200,11 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 
-## Fixed (498)
+## Fixed (499)
 
 | Bug | Found by |
 |---|---|
+| [A producer that signs one stream in both formats has honest relays cut off](two-formats-share-an-anchor.md) | a second reader |
 | [B127. A burst of small blocks prunes the large ones that an empty node is still fetching](b127-burst-prunes-what-an-empty-node-lacks.md) | the project's audit of streams, whose story then waited out the minute, and [a second reading](../second-reading-0.5.md) that took the wait out again |
 | [A1. A producer prunes blocks that it has accepted and not confirmed](a01-unconfirmed-blocks-are-pruned.md) | outside review |
 | [A2. Nodes with empty disks vote at once](a02-empty-disks-vote.md) | outside review |

@@ -69,6 +69,18 @@ fn a_streams_headers_are_as_the_document_says() {
     assert!(last.continues(&segment) && !segment.continues(&last) && !segment.continues(&segment));
 }
 
+/// Four coefficients take three bytes in either format, so a piece of one would parse in the other, and fail its check.
+#[test]
+fn one_stream_in_two_formats_has_two_anchors_so_no_piece_is_bound_to_both() {
+    let dense = streamed(5000, 0, false);
+    let geometry = dense.fields().geometry.in_format(Format::Compact);
+    let compact = Header { geometry, ..dense.fields().clone() }.sign::<Ristretto>(&producer());
+    let [ours, theirs] = [&dense, &compact].map(|header| {
+        Manifest::sign::<Ristretto>(&producer(), header, 0, vec![0; 4 * 32]).binding(&[5; 32])
+    });
+    assert!(dense.anchor() != compact.anchor() && ours != theirs);
+}
+
 #[test]
 fn a_segment_is_no_block_and_must_be_able_to_grow() {
     assert!(SignedHeader::parse(streamed(STREAM_GROUP, 0, true).as_bytes()).is_err());

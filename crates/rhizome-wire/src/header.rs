@@ -100,8 +100,13 @@ impl Header {
     /// What all headers of one stream share.
     fn stream_digest(&self) -> Option<[u8; 32]> {
         let (nonce, height) = (self.stream?.nonce, self.height.0.to_be_bytes());
-        let shared = [&self.network[..], &self.producer.0, &height, &self.generators, &nonce];
-        Some(blake3::derive_key("rhizome 1 stream", &shared.concat()))
+        let mut shared =
+            [&self.network[..], &self.producer.0, &height, &self.generators, &nonce].concat();
+        // A piece of one format must never be bound to a manifest of another, where it would look forged. The
+        // first format adds nothing, because stored streams have it.
+        let format = self.geometry.format();
+        shared.extend((format != Format::Dense).then_some(format.number()));
+        Some(blake3::derive_key("rhizome 1 stream", &shared))
     }
 
     /// The producer's id, unless the roster has none or the header is signed by a key that does not speak for the producer.
