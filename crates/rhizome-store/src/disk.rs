@@ -52,6 +52,11 @@ pub trait Disk: Send + Sync {
     /// Drops a synced file from the system's cache, so that the next read meets the device. This is only advice.
     fn uncache(&self, _name: &str) {}
 
+    /// How many more bytes the disk can take, if it tells.
+    fn free_bytes(&self) -> Option<u64> {
+        None
+    }
+
     /// The first `most` bytes of a file, or all if it has fewer.
     fn read(&self, name: &str, most: usize) -> io::Result<Vec<u8>> {
         self.read_parts(name, slice::from_ref(&(0..most)))
@@ -251,6 +256,12 @@ impl Disk for Directory {
             (&file).take(len(part) as u64).read_to_end(&mut bytes)?;
         }
         Ok(bytes)
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        let space = rustix::fs::statvfs(self.names.path("")).ok()?;
+        // Some file systems report no size at all.
+        (space.f_blocks > 0).then(|| space.f_bavail.saturating_mul(space.f_frsize))
     }
 
     #[cfg(target_os = "linux")]

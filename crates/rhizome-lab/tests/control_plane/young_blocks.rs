@@ -70,6 +70,22 @@ fn nor_does_one_that_loses_its_disk() {
     assert_nothing_is_lost(5, |net, is_away| if is_away { net.wipe(5) } else { net.start(5) });
 }
 
+#[test]
+fn young_blocks_leave_half_of_a_small_disk_and_the_window_stays_on_a_full_one() {
+    let mut net = started(4, roster(members(4, 1), TURNS));
+    // Each of these blocks counts as about 17 kB.
+    net.mesh(2).set_free_disk(400 * 17_000);
+    net.mesh(3).set_free_disk(0);
+    chain(&mut net, 1..=300, 100, &[]);
+    net.run(5000);
+    let floors = floors(&net);
+    assert!(
+        floors[..2] == [0; 2] && (90..=110).contains(&floors[2]) && floors[3] == 172,
+        "{floors:?}"
+    );
+    assert!(net.nodes.iter().all(|node| node.disk.gaps.is_empty()));
+}
+
 /// The host is paused with its node, and then executes the blocks in order.
 #[test]
 fn a_host_walks_through_the_young_blocks_that_it_missed() {

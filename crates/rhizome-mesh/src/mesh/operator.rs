@@ -70,6 +70,12 @@ impl<B: Backend> Mesh<B> {
         self.multicast.intake.set_heavy_load(is_heavy);
     }
 
+    /// Says how many bytes are free where the host stores blocks. Young blocks below the window then leave half of the
+    /// room that there is for blocks.
+    pub fn set_free_disk(&mut self, bytes: u64) {
+        self.table.set_free_disk(bytes);
+    }
+
     /// Starts to look out for another process with this node's key. `process` is random and new at every start.
     pub fn watch_for_twins(&mut self, process: [u8; 8]) {
         self.multicast.overlay.watch_for_twins(&self.multicast.config.identity, process);

@@ -44,6 +44,8 @@ pub(super) struct Tail {
     attested: BTreeSet<Height>,
     /// How many of the blocks that the start found fit the [`Limits`].
     pub found: usize,
+    /// What the blocks and the disk's free space came to, when the host last told.
+    disk_bytes: Option<u64>,
 }
 
 /// What the tail and the window may take together.
@@ -62,6 +64,11 @@ impl Table {
     /// Whether the settings allow a tail.
     pub fn keeps_by_time(&self) -> bool {
         !self.tail.keep_for.is_zero()
+    }
+
+    /// See [`Mesh::set_free_disk`](crate::Mesh::set_free_disk).
+    pub fn set_free_disk(&mut self, bytes: u64) {
+        self.tail.disk_bytes = Some(bytes.saturating_add(self.entries.bytes()));
     }
 
     /// Every height up to this one is in the tail, or is closed.
@@ -218,6 +225,9 @@ impl Table {
 
     fn limits(&self) -> Limits {
         let largest = self.roster.max_block_size().min(LARGEST_COUNTED);
-        Limits { blocks: MOST_YOUNG_BLOCKS, bytes: ((self.retain + SPARE_FILES) * largest) as u64 }
+        let bytes = ((self.retain + SPARE_FILES) * largest) as u64;
+        // A disk that was chosen for a window of small blocks must not fill up for the tail's sake.
+        let half_of_disk = self.tail.disk_bytes.map_or(u64::MAX, |disk| disk / 2);
+        Limits { blocks: MOST_YOUNG_BLOCKS, bytes: bytes.min(half_of_disk) }
     }
 }
