@@ -42,6 +42,8 @@ mod introduction;
 mod layout;
 mod membership;
 mod node;
+#[cfg(feature = "http")]
+mod parts;
 #[cfg(all(test, feature = "http"))]
 #[path = "../../../fuzz/replay.rs"]
 mod replay;

@@ -5,6 +5,7 @@ use axum::http::{HeaderMap, HeaderValue, header};
 use bytes::Bytes;
 
 use super::{archive, range};
+use crate::parts::cut;
 use crate::signer::{protocol, record};
 use crate::store::GivenRoster;
 use crate::{BlockHash, Case, Header, Roster};
@@ -35,7 +36,7 @@ fn check_range(input: &[u8]) {
     if let Ok(Some(range)) = range::requested(&headers, body.len()) {
         let parts = Vec::from_iter(body.chunks(7).map(Bytes::copy_from_slice));
         assert!(!range.is_empty());
-        assert_eq!(range::cut(&parts, range.clone()).concat(), body[range]);
+        assert_eq!(cut(&parts, range.clone()).concat(), body[range]);
     }
 }
 

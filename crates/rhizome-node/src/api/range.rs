@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
 use http_range_header::{RangeInvalid, RangeUnsatisfiableError, parse_range_header};
 
 use super::error::Refusal;
@@ -36,17 +35,6 @@ pub fn requested(headers: &HeaderMap, len: usize) -> Result<Option<Range<usize>>
 pub fn partial(range: &Range<usize>, len: usize, part: impl IntoResponse) -> Response {
     let place = format!("bytes {}-{}/{len}", range.start, range.end - 1);
     (StatusCode::PARTIAL_CONTENT, [(header::CONTENT_RANGE, place)], part).into_response()
-}
-
-/// A range of the bytes that `parts` make one after another. Nothing is copied.
-pub fn cut(parts: &[Bytes], range: Range<usize>) -> Vec<Bytes> {
-    let mut end = 0;
-    let slices = parts.iter().map(|part| {
-        let start = end;
-        end += part.len();
-        part.slice(range.start.clamp(start, end) - start..range.end.clamp(start, end) - start)
-    });
-    slices.filter(|part| !part.is_empty()).collect()
 }
 
 impl IntoResponse for BadRange {
