@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
+use rhizome_mesh::Offer;
 use rhizome_node::Config;
 use serde_json::Value;
 
@@ -138,7 +139,9 @@ fn a_node_of_another_version_is_named_in_the_log_with_both_versions() {
     eventually("the log names both versions", || {
         UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&probe, network.nodes[0].address).unwrap();
         let log = network.nodes[0].log();
-        (log.contains("ours=13..=13") && log.contains("theirs=3..=3")).then_some(())
+        let Offer { oldest, newest, .. } = Offer::CURRENT;
+        (log.contains(&format!("ours={oldest}..={newest}")) && log.contains("theirs=3..=3"))
+            .then_some(())
     });
 }
 
