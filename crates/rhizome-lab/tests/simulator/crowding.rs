@@ -8,7 +8,10 @@ use rhizome_lab::report::Verdict;
 use rhizome_lab::scenario::{Fault, FaultKind, Scenario};
 use rhizome_lab::sim::{Arithmetic, Run};
 
-use crate::{assert_held, assert_no_complaint, on_seeds_up_to, play, play_with_slack, scenario};
+use crate::{
+    assert_held, assert_never_broken, assert_no_complaint, on_seeds_up_to, play, play_with_slack,
+    scenario,
+};
 
 /// The pieces of a block of 8 MiB, and as many more as a loss of 30 % takes.
 const ONE_COPY: f64 = 9060.0;
@@ -105,8 +108,8 @@ fn it_gets_the_newest_64_of_the_earlier_blocks_too() {
 }
 
 /// Node 5 restarts on this `disk` after 18 blocks of 8 MiB. Soon after, it asks by hash for both blocks of a disputed height.
-fn by_hash_at_a_starved_node(disk: &str) -> Option<Verdict> {
-    let disputed = scenario(&format!(
+fn by_hash_at_a_starved_node(disk: &str) -> Scenario {
+    scenario(&format!(
         r#"
         seed = 8
         nodes = 6
@@ -119,17 +122,22 @@ fn by_hash_at_a_starved_node(disk: &str) -> Option<Verdict> {
         group = [{{ among = "node:1", hostile = "equivocator" }}, {{ among = "node:5", cores = 0.06 }}]
         fault = [{{ do = "kill", nodes = "node:5", disk = "{disk}", at_s = 35.5, for_s = 0.2 }}]
         "#
-    ));
-    check::judge(play(&disputed, Arithmetic::Hollow, 1).records).verdict("by-hash")
+    ))
+}
+
+#[test]
+fn a_starved_node_fetches_by_hash_in_time_while_it_catches_up() {
+    for disputed in ["intact", "empty"].map(by_hash_at_a_starved_node) {
+        let report = check::judge(play(&disputed, Arithmetic::Hollow, 1).records);
+        assert_eq!(report.verdict("by-hash"), Some(Verdict::Held), "{report}");
+    }
 }
 
 /// Open: see `journal/bugs/cp6-by-hash-waits-behind-catch-up.md`.
 #[test]
-#[should_panic(expected = "the fetch waited behind catch-up")]
-fn a_starved_node_fetches_by_hash_in_time_while_it_catches_up() {
-    assert_eq!(by_hash_at_a_starved_node("intact"), Some(Verdict::Held));
-    let verdict = by_hash_at_a_starved_node("empty");
-    assert_eq!(verdict, Some(Verdict::Held), "the fetch waited behind catch-up");
+#[should_panic(expected = "broke by-hash")]
+fn it_fetches_by_hash_in_time_on_other_seeds_too() {
+    assert_never_broken("by-hash", on_seeds_up_to(16, by_hash_at_a_starved_node("empty")));
 }
 
 /// How many heights from `first` on the last node has not delivered on its last disk by the end of the run.
