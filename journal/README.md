@@ -203,6 +203,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Baselines](baselines.md) | current | |
 | [What the fixes of 0.5.0 cost](cost-of-0.5.md) | current | |
 | [The last check of 0.5.0](final-check-0.5.md) | current | |
+| [An outside check of the cures](outside-check-of-the-cures.md) | current | |
 | [Tuning](tuning.md) | history | [regressions](regressions.md) |
 
 ## What did earlier code measure?
