@@ -1,9 +1,9 @@
 # Second reading for 0.6
 
-A model that wrote none of these changes compared the tests with `a8bd9de4`, and read the batch check and the compact format. All verdicts are model-labelled, and come from reading unless a run is named.
+A model that wrote none of these changes compared the tests of `ca486a99` with those of `a8bd9de4`, and read the batch check and the compact format. All verdicts are model-labelled, and come from reading unless a run is named.
 
-**It found one new bug: [a hostile producer can have honest relays cut off](bugs/two-formats-share-an-anchor.md).** The new weights are sound.
-No seed was changed or carved out, no test's limit was raised, and no passing test became an expected failure. But most of the control plane's tests no longer play the default retention, and the checker excuses more than it should.
+**It found one new bug, since fixed: [a hostile producer could have honest relays cut off](bugs/two-formats-share-an-anchor.md).** The new weights are sound.
+No passing test's seed was changed or carved out, no test's limit was raised, and no passing test became an expected failure. But most of the control plane's tests no longer play the default retention, and the checker excuses more than it should.
 
 ## Changed tests
 
@@ -24,7 +24,10 @@ No seed was changed or carved out, no test's limit was raised, and no passing te
 |---|---|---|
 | The three of ND1 in `returns.rs` | Moved to `stable_quorums.rs`. | True replacements. One witness refuses the block, so three holders include the returned one, which is the old assertion. They also demand a 201 in the end. |
 | The four on one of two witnesses | Unconfirmed first, and then 200 at both. | True replacements, and stricter. That a block which 0.5.0 confirmed on one witness survives the upgrade has no test. |
-| 15 other expected failures | They pass. | Stricter. B3's makes the same calls as before. Those for 410 and `forgotten` demand that very answer. |
+| 14 other expected failures | They pass. | Stricter. B3's makes the same calls as before. Those for 410 and `forgotten` demand that very answer. |
+| CP6's expected failure | Its seed 8 now holds, and is a passing test. A new expected failure searches seeds 1 to 16. | As strict. The scenario is unchanged, and the bug stays listed. |
+| `a_given_roster_that_the_file_has_replaced_*`; the test of another version's log line; `no_rhythm_of_blocks_*` | It reloads with `replace`; it reads the current version; it has moved. | As strict. |
+| Two tests of the switch `thrift` | One was rewritten and one deleted, each with its rule. | True. Neither rule was released. |
 | `crowding.rs` | It counts undelivered blocks in place of gaps. | Stricter. |
 | The wide mixes' `ForgottenRefused` | Only a 410 is excused, at a node without the 201. | Stricter: all of that kind were excused. |
 | `Net::request`, and the tests that expect `forgotten` | It tells 424 from 503. | As strict. None may get a 404. |
@@ -59,7 +62,7 @@ The vector arithmetic below that was not read.
 
 | Through | Finding |
 |---|---|
-| The format | **[A stream's anchor does not cover it](bugs/two-formats-share-an-anchor.md),** so the manual's "an honest node is never blamed" is false for now. Other blocks are bound to their header's digest, which does. |
+| The format | **[A stream's anchor did not cover it](bugs/two-formats-share-an-anchor.md),** so an honest node could be blamed. The fix was read too, and closes that: a binding now implies the format, the width and the number of pieces. Other blocks are bound to their header's digest. |
 | An unknown format | It is declined before any signature is checked. So any neighbour can raise the alert `RhizomeUnknownFormat`, and send such headers without penalty. The replies are rationed. |
 | The width | `carries` bounds it, and `names` ties it to the generators' length and hash. A producer can choose 45 where the head is long or the path is IPv6. Every piece of its own block is then fragmented, which costs datagrams and blames nobody. |
 | The generators | A header names a prefix by its hash. Invalid ones beyond the needed prefix are dropped, which makes a wider header foreign. |
