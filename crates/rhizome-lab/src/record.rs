@@ -34,6 +34,8 @@ pub enum Fact {
         retain_blocks: usize,
         #[serde(default)]
         retain_seconds: u32,
+        #[serde(default)]
+        max_block_size: u64,
         bound_ms: Option<f64>,
     },
     /// The p99 of all owed deliveries should be at most this, inside the envelope or not.

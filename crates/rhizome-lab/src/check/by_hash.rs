@@ -77,7 +77,7 @@ fn can_supply(
     let is_spoilt = |&(start, disk): &(u64, Disk)| {
         start <= at && (disk == Disk::Damaged || (disk.forgets() && start >= seen))
     };
-    history.retention.keeps(height, during.end)
+    history.must_keep(holder, height, during.end)
         && !starts.clone().any(is_spoilt)
         && history.runs(holder, &during)
         && history.runs(asker, &during)

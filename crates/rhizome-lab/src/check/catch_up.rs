@@ -82,7 +82,7 @@ impl Check<'_> {
             if allowed.end <= self.history.end
                 && (self.steady || self.history.load_in_envelope_during(&allowed))
                 && self.history.way_in_envelope(call, id, &allowed)
-                && self.history.retention.keeps(height, allowed.end)
+                && self.history.must_keep(id, height, allowed.end)
                 && self.history.has_holder(id, height, call, &allowed)
             {
                 overdue.push(height);
@@ -109,20 +109,24 @@ impl Check<'_> {
         // A window's worth of deliveries has passed whatever is below them.
         let older = |height: &u64| has(*height).is_some_and(|at| at <= last_minute.start);
         let passed = history.blocks.keys().rev().copied().filter(older);
-        let mut passed =
-            passed.filter(|&height| history.retention.counts(height, last_minute.start));
-        let passed = passed.nth(history.retain_blocks - 1).filter(|_| node.runs(&last_minute));
-        // But it waits for a block for as long as that is young.
+        let counted = passed.filter(|&height| history.retention.counts(height, last_minute.start));
+        let passed =
+            counted.clone().nth(history.retain_blocks - 1).filter(|_| node.runs(&last_minute));
+        // But it waits for a young block, and must fetch it, unless those deliveries leave the tail no room.
+        let smallest = |height| history.blocks[&height].signed().map(|call| call.size).min();
+        let sizes = counted.map(|height| (height, smallest(height).unwrap_or(0)));
+        let crowded_out = passed.min(history.tail.overflow(sizes));
         let young_from = read.saturating_sub(u64::from(history.retain_seconds) * SECOND);
         let (height, _) = self.blocks.iter().find(|&&(height, call)| {
             let was_in_reach = || {
                 call.at <= last_minute.start
-                    && history.retention.keeps(height, end)
+                    && history.must_keep(id, height, end)
                     && self.history.has_holder(id, height, call, &last_minute)
             };
+            let passed = if call.at <= young_from { passed } else { crowded_out };
             has(height).is_none()
                 && node.gap(height, disk).is_none()
-                && if Some(height) <= gone.max(passed.filter(|_| call.at <= young_from)) {
+                && if Some(height) <= gone.max(passed) {
                     !self.may_be_excluded(height, call)
                 } else {
                     was_in_reach()

@@ -31,6 +31,7 @@ mod right_bytes;
 mod stable;
 mod stake;
 mod streams;
+mod tail;
 mod votes;
 mod watermark;
 mod witnesses;

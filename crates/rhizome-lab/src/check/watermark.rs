@@ -2,7 +2,7 @@
 //! until it passes. A height that it passes undelivered gives one `gap`. A `gap` and a 410 are final.
 //!
 //! The checker never takes a node's word for its watermark. It works out from what was signed and
-//! from the position how high any node's may be: see [`Retention`].
+//! from the position how high any node's may be: see [`Retention`], and the [tail](super::tail) below it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -12,7 +12,7 @@ use super::history::{History, SECOND};
 use crate::plan::NodeId;
 use crate::record::{Answer, Fact, Record};
 
-/// Which heights every node must keep.
+/// Which heights are in every node's window.
 #[derive(Default)]
 pub(super) struct Retention {
     /// The highest watermark that any node may have, from each time on.
@@ -88,10 +88,11 @@ pub(super) fn breaches(history: &History) -> Vec<String> {
         let told = disks.entry(node).or_default();
         let breach = match *fact {
             Fact::Delivered { height, .. } => told.add_delivery(height, at),
-            Fact::Gap { from, to, .. } => told.add_gap(history, from..=to, at),
+            Fact::Gap { from, to, .. } => told.add_gap(history, node, from..=to, at),
             Fact::Fetched { height, took_us, answer, .. } if !told.is_replaced => {
                 let is_excused = || may_fail(history, node, height, at + took_us);
-                told.add_answer(history, height, at..=at + took_us, answer, is_excused)
+                let is_kept = history.must_keep(node, height, at + took_us);
+                told.add_answer(height, at..=at + took_us, answer, is_kept, is_excused)
             }
             Fact::Started { disk, .. } => {
                 told.is_replaced |= disk.forgets();
@@ -118,7 +119,7 @@ fn may_fail(history: &History, id: NodeId, height: u64, at: u64) -> bool {
     let node = &history.nodes[&id];
     let to_repair = at.saturating_sub(catch_up::DEADLINE)..at;
     let is_overdue = || {
-        history.retention.keeps(height, at)
+        history.must_keep(id, height, at)
             && history
                 .established(height)
                 .is_some_and(|call| history.has_holder(id, height, call, &to_repair))
@@ -140,15 +141,23 @@ impl Told {
         is_gap.then(|| format!("delivered block {height} after calling it a gap"))
     }
 
-    fn add_gap(&mut self, history: &History, gap: RangeInclusive<u64>, at: u64) -> Option<String> {
+    fn add_gap(
+        &mut self,
+        history: &History,
+        id: NodeId,
+        gap: RangeInclusive<u64>,
+        at: u64,
+    ) -> Option<String> {
         let (from, to) = (*gap.start(), *gap.end());
         let mut this_reading = self.gaps[self.earlier_gaps..].iter();
         let repeated = this_reading.find(|other| from <= *other.end() && *other.start() <= to);
         let repeated = repeated.map(|other| from.max(*other.start()));
         let delivered = self.delivered.range(from..).next().filter(|(height, _)| **height <= to);
         self.gaps.push(gap);
-        if history.retention.keeps(to, at) {
-            Some(format!("called height {to} a gap while it had to fetch it"))
+        let blocks = history.blocks.range(from..).map(|(&height, _)| height);
+        let mut heights = [to].into_iter().chain(blocks.take_while(|&height| height < to));
+        if let Some(height) = heights.find(|&height| history.must_keep(id, height, at)) {
+            Some(format!("called height {height} a gap while it had to fetch it"))
         } else if let Some((height, _)) = delivered {
             Some(format!("called block {height} a gap after delivering it"))
         } else {
@@ -158,14 +167,13 @@ impl Told {
 
     fn add_answer(
         &mut self,
-        history: &History,
         height: u64,
         call: RangeInclusive<u64>,
         answer: Answer,
+        is_kept: bool,
         is_excused: impl Fn() -> bool,
     ) -> Option<String> {
         let (asked, answered) = call.into_inner();
-        let is_kept = history.retention.keeps(height, answered);
         let is_delivered = self.delivered.get(&height).is_some_and(|&seen| seen <= asked);
         let is_gone = || self.gone.iter().any(|&(gone, since)| height <= gone && since < asked);
         match answer {

@@ -28,7 +28,8 @@ impl Run {
             setting: Setting::Simulated,
             payloads: true,
             retain_blocks: 128,
-            retain_seconds: 0,
+            retain_seconds: 120,
+            max_block_size: SIZE,
             bound_ms: None,
         };
         let mut run = Self { records: Vec::new() }
@@ -78,10 +79,15 @@ impl Run {
         self
     }
 
+    /// Another window, with the tail that it has by default.
     pub fn retaining(self, blocks: usize) -> Self {
+        self.retaining_for(blocks, rhizome_mesh::default_retain_seconds(blocks))
+    }
+
+    pub fn retaining_for(self, blocks: usize, seconds: u32) -> Self {
         self.edit(|record| {
-            if let Fact::Run { retain_blocks, .. } = &mut record.fact {
-                *retain_blocks = blocks;
+            if let Fact::Run { retain_blocks, retain_seconds, .. } = &mut record.fact {
+                (*retain_blocks, *retain_seconds) = (blocks, seconds);
             }
         })
     }

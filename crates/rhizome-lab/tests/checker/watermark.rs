@@ -16,7 +16,7 @@ fn missed() -> Run {
     run().omit(|node, height| node == 2 && height == 3)
 }
 
-fn gap(from: u64, to: u64) -> Fact {
+pub fn gap(from: u64, to: u64) -> Fact {
     Fact::Gap { node: 2, from, to }
 }
 
@@ -24,12 +24,12 @@ fn answer(height: u64, answer: Answer) -> Fact {
     Fact::Fetched { node: 2, height, took_us: 1000, answer }
 }
 
-fn error(height: u64, status: u16) -> Fact {
+pub fn error(height: u64, status: u16) -> Fact {
     answer(height, Answer::Error(status))
 }
 
 #[track_caller]
-fn is_kept(run: Run) {
+pub fn is_kept(run: Run) {
     let report = run.report();
     assert_ne!(report.verdict("catch-up"), Some(Broken), "{report}");
 }

@@ -117,6 +117,7 @@ fn start_recorder(
         payloads: true,
         retain_blocks,
         retain_seconds,
+        max_block_size: roster.max_block_size() as u64,
         bound_ms: None,
     });
     if let Some(loss) = args.loss {
