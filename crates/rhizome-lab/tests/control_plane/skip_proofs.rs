@@ -136,8 +136,8 @@ fn a_leap_that_the_chain_goes_on_from_is_no_gap() {
 }
 
 /// Node 7 and its follower, node 8, keep so many blocks.
-fn with_a_follower(roster: Roster, retain_blocks: usize) -> Net {
-    let mut net = Net::new(9, roster);
+fn with_a_follower(roster: Roster, retain_blocks: usize, has_tail: bool) -> Net {
+    let mut net = Net::new(9, roster).with_tail(has_tail);
     net.nodes[8].config.pins.push(pin(7));
     net.nodes[7].config.pins.push(pin(8));
     (7..9).for_each(|node| net.nodes[node].config.retain_blocks = retain_blocks);
@@ -147,8 +147,8 @@ fn with_a_follower(roster: Roster, retain_blocks: usize) -> Net {
 
 /// The producer signs 14 on an island with both, loses its disk, and confirms 12. The cut heals so long after the
 /// others have pruned that.
-fn back_from_an_island(after_ms: u64) -> Net {
-    let mut net = with_a_follower(roster(members(8, 1), TURNS), 300);
+fn back_from_an_island(after_ms: u64, has_tail: bool) -> Net {
+    let mut net = with_a_follower(roster(members(8, 1), TURNS), 300, has_tail);
     chain(&mut net, 1..=10, 100, &[]);
     [0, 7, 8].into_iter().for_each(|node| net.nodes[node].side = 1);
     chain(&mut net, [14], 5000, &[]);
@@ -166,18 +166,29 @@ fn back_from_an_island(after_ms: u64) -> Net {
 }
 
 #[test]
-fn a_block_under_a_false_skip_is_delivered_or_a_gap_if_the_cut_heals_while_it_lingers() {
-    let mut net = back_from_an_island(0);
+fn a_block_under_a_false_skip_is_delivered_or_a_gap_if_the_cut_heals_just_after_its_pruning() {
+    heal_at_once(false);
+}
+
+#[test]
+fn so_it_is_if_the_cut_heals_while_the_block_is_young() {
+    heal_at_once(true);
+}
+
+fn heal_at_once(has_tail: bool) {
+    let mut net = back_from_an_island(0, has_tail);
     assert!([7, 8].into_iter().all(|node| net.request(node, 12) != "404"));
     chain(&mut net, 251..=480, 50, &[]);
+    net.wait_out_the_tail();
     for disk in [7, 8].map(|node| &net.nodes[node].disk) {
+        assert_eq!(disk.delivered.contains_key(&12), has_tail);
         assert_ne!(disk.is_gap(12), disk.delivered.contains_key(&12), "a gap is silent");
     }
 }
 
 #[test]
 fn neither_a_node_nor_its_follower_believes_a_header_that_only_they_have() {
-    let mut net = back_from_an_island(15_000);
+    let mut net = back_from_an_island(15_000, false);
     assert_eq!([7, 8].map(|node| net.request(node, 12)), ["forgotten", "not_ready"]);
     chain(&mut net, 251..=480, 50, &[]);
     assert_eq!([7, 8].map(|node| net.nodes[node].disk.is_gap(12)), [true; 2], "a gap is silent");
@@ -185,7 +196,7 @@ fn neither_a_node_nor_its_follower_believes_a_header_that_only_they_have() {
 
 #[test]
 fn a_follower_denies_and_passes_the_skips_that_its_pin_has_proven() {
-    let mut net = with_a_follower(roster(members(8, 1), TURNS), 200);
+    let mut net = with_a_follower(roster(members(8, 1), TURNS), 200, false);
     chain(&mut net, (1..=180).map(|at| at * 256), 50, &[]);
     net.run(5000);
     assert!(net.nodes[1].disk.floor > 512);

@@ -10,8 +10,8 @@ use crate::net::{Net, TURNS, bytes, members, roster};
 /// Node 7 alone has a block 14 that skips 11 to 13. The producer loses its disk, and confirms 11, 12 and another 14.
 /// Node 7 returns once the rest have pruned those, and so many of the rest call all that they pruned proven.
 /// The `wiped` nodes lose their disks in turn before that. The chain first rests for `rest_ms`.
-fn return_under_a_rivals_skip(liars: usize, wiped: &[usize], rest_ms: u64) -> Net {
-    let mut net = Net::new(8, roster(members(8, 1), TURNS));
+fn return_under_a_rivals_skip(liars: usize, wiped: &[usize], rest_ms: u64, has_tail: bool) -> Net {
+    let mut net = Net::new(8, roster(members(8, 1), TURNS)).with_tail(has_tail);
     net.nodes[7].config.retain_blocks = 300;
     net.start_all();
     chain(&mut net, 1..=10, 100, &[]);
@@ -43,15 +43,16 @@ fn return_under_a_rivals_skip(liars: usize, wiped: &[usize], rest_ms: u64) -> Ne
     net.nodes[7].side = 0;
     net.run(30_000);
     chain(&mut net, 251..=480, 50, &[]);
+    net.wait_out_the_tail();
     // A full table waits 5 s for a proof that might yet come.
     net.run(5000);
     assert!(net.nodes[7].disk.floor > 14, "{liars} liars hold the watermark back");
     net
 }
 
-/// The heights of the skip that node 7 passes in silence, if it returns when the pruned blocks no longer linger.
+/// The heights of the skip that node 7 passes in silence, if it returns when the rest have long pruned them.
 fn passed_in_silence(liars: usize, wiped: &[usize]) -> Vec<u64> {
-    let net = return_under_a_rivals_skip(liars, wiped, 15_000);
+    let net = return_under_a_rivals_skip(liars, wiped, 15_000, false);
     assert_eq!(net.undelivered(7, 11..=13), 3);
     Vec::from_iter((11..=13).filter(|&height| !net.nodes[7].disk.is_gap(height)))
 }
@@ -63,9 +64,19 @@ fn a_lying_minority_hides_no_confirmed_block_under_a_rivals_skip() {
 }
 
 #[test]
-fn nor_does_it_while_the_pruned_blocks_linger() {
+fn nor_does_it_just_after_the_blocks_were_pruned() {
+    return_at_once(false);
+}
+
+#[test]
+fn nor_does_it_while_the_blocks_are_young() {
+    return_at_once(true);
+}
+
+fn return_at_once(has_tail: bool) {
     for (liars, wiped) in [(0, &[][..]), (3, &[]), (3, &[4, 5, 6])] {
-        let disk = &return_under_a_rivals_skip(liars, wiped, 0).nodes[7].disk;
+        let disk = &return_under_a_rivals_skip(liars, wiped, 0, has_tail).nodes[7].disk;
+        assert_eq!([11, 12].map(|height| disk.delivered.contains_key(&height)), [has_tail; 2]);
         let is_told_once = |height| disk.is_gap(height) != disk.delivered.contains_key(&height);
         assert_eq!([11, 12, 13].map(is_told_once), [true, true, false], "beside {liars} liars");
     }
