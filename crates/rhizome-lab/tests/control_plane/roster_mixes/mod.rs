@@ -148,7 +148,12 @@ impl Tally {
 
 #[test]
 fn changes_of_witnesses_amid_faults_give_no_wrong_answer_and_no_stall() {
-    let plots = seeds(0..68).map(|seed| Plot { seed, kind: Kind::of(seed), troubles: None });
+    let plots = seeds(0..68).map(|seed| Plot {
+        seed,
+        kind: Kind::of(seed),
+        troubles: None,
+        has_tail: false,
+    });
     let findings = play(plots, None);
     assert!(
         findings.breaches.is_empty(),

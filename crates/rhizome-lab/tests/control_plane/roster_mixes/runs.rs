@@ -19,6 +19,8 @@ pub struct Plot {
     pub kind: Kind,
     /// Only a [wide](super::wide) history has these.
     pub troubles: Option<BTreeSet<Trouble>>,
+    /// Whether the nodes keep young blocks, as they do by default.
+    pub has_tail: bool,
 }
 
 #[derive(Default)]
@@ -83,7 +85,7 @@ impl Findings {
         }
     }
 
-    fn add(&mut self, Plot { seed, kind, troubles }: &Plot, story: Story) {
+    fn add(&mut self, Plot { seed, kind, troubles, .. }: &Plot, story: Story) {
         self.histories += 1;
         story.tally.0.into_iter().for_each(|(seen, times)| self.tally.add(seen, times));
         for (breach, details) in story.breaches {

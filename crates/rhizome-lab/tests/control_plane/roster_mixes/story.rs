@@ -65,12 +65,12 @@ pub struct Story {
 
 impl Story {
     /// With `is_told` it prints what happens.
-    pub fn new(&Plot { seed, kind, ref troubles }: &Plot, is_told: bool) -> Story {
+    pub fn new(&Plot { seed, kind, ref troubles, has_tail }: &Plot, is_told: bool) -> Story {
         let mut dice = Dice::seed_from_u64(seed);
         let cast = Cast::draw(kind, &mut dice);
         let (press, count) = (Press::new(&cast), cast.keys.len());
         let first = press.print(&cast, Draft::first(&cast, &mut dice));
-        let mut net = Net::new(count, (*first.roster).clone()).with_seed(seed);
+        let mut net = Net::new(count, (*first.roster).clone()).with_seed(seed).with_tail(has_tail);
         let wire = Wire::new(&cast, first.roster.network_id(), Dice::from_rng(&mut dice));
         let wire = Rc::new(RefCell::new(wire));
         net.meddler = Some(wire.clone());

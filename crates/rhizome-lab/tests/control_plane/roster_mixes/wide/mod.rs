@@ -72,7 +72,12 @@ impl Plot {
             Ok(named) => named.contains(&format!("{trouble:?}")),
             Err(_) => dice.random_bool(0.35),
         });
-        Plot { seed, kind: KINDS[seed as usize % KINDS.len()], troubles: Some(troubles.collect()) }
+        Plot {
+            seed,
+            kind: KINDS[seed as usize % KINDS.len()],
+            troubles: Some(troubles.collect()),
+            has_tail: false,
+        }
     }
 }
 

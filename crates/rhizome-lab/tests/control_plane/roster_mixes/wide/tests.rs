@@ -33,6 +33,13 @@ fn long_histories_amid_judges_and_failing_disks_keep_the_promises() {
 }
 
 #[test]
+fn so_do_the_first_of_them_while_young_blocks_are_kept() {
+    let plots = seeds(0..26).map(|seed| Plot { has_tail: true, ..Plot::wide(seed) });
+    let breaches = play(plots, None).breaches;
+    assert!(breaches.is_empty(), "the seeds that broke a promise: {breaches:?}");
+}
+
+#[test]
 fn a_follower_that_has_lost_files_behind_a_short_window_gets_ready() {
     let findings = play([Plot::wide(100_161)].into_iter(), None);
     assert!(!findings.breaches.contains_key(&Breach::Stall), "found Stall");
@@ -52,7 +59,12 @@ fn a_node_that_restarts_without_its_files_is_not_ready_before_it_has_them() {
 
 /// Plays histories that suit a breach until one has it. A history changes with the node's timing, so no seed is relied on.
 fn assert_never(breach: Breach, kind: Kind, troubles: &[Trouble]) {
-    let plot = |seed| Plot { seed, kind, troubles: Some(troubles.iter().copied().collect()) };
+    let plot = |seed| Plot {
+        seed,
+        kind,
+        troubles: Some(troubles.iter().copied().collect()),
+        has_tail: false,
+    };
     let findings = play((0..60).map(plot), Some(breach));
     assert!(!findings.breaches.contains_key(&breach), "found {breach:?}");
 }
