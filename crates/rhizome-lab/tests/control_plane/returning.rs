@@ -1,6 +1,7 @@
 //! Nodes that come back, while their hosts are behind the chain.
 
 use std::num::NonZeroU64;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rhizome_mesh::wire::Frame;
@@ -274,6 +275,15 @@ fn nodes_whose_hosts_stand_still_do_not_lead_each_other_past_the_horizon() {
     assert!((1..5).all(|node| net.mesh(node).status().newest_known == Some(Height(16))));
 }
 
+/// Goes on with a chain of 18 blocks a second, to which a node has just returned. The tail would hide a slow catch-up,
+/// so the node must have what it `missed` within the 7 s in which one window passes.
+fn chain_on_after(net: &mut Net, node: usize, missed: RangeInclusive<u64>, last: u64) {
+    let window_later = missed.end() + 128;
+    chain(net, missed.end() + 1..=window_later, 55, &[]);
+    assert_eq!(net.undelivered(node, missed), 0, "the catch-up takes over 7 s");
+    chain(net, window_later + 1..=last, 55, &[]);
+}
+
 /// Node 7 is far from the others, and is away for so many blocks of a chain that has 18 a second.
 fn return_to_a_fast_chain(away: u64, seed: u64) {
     let mut net = Net::new(8, roster(members(8, 1), TURNS)).with_seed(seed).keeping_young_blocks();
@@ -286,7 +296,7 @@ fn return_to_a_fast_chain(away: u64, seed: u64) {
     net.stop(7);
     chain(&mut net, 41..=40 + away, 55, &[]);
     net.start(7);
-    chain(&mut net, 41 + away..=355, 55, &[]);
+    chain_on_after(&mut net, 7, 41..=40 + away, 355);
     net.run(20_000);
     assert_eq!(net.undelivered(7, 41..=355), 0, "blocks were lost");
 }
@@ -565,7 +575,7 @@ fn lost_behind_one_far_pin(loss: f64, seed: u64) -> usize {
     chain(&mut net, 1..=125, 55, &[]);
     net.loss = loss;
     net.start(4);
-    chain(&mut net, 126..=350, 55, &[]);
+    chain_on_after(&mut net, 4, 1..=125, 350);
     net.run(10_000);
     net.undelivered(4, 1..=350)
 }
