@@ -65,7 +65,7 @@ We first played 580 of the control plane's tests with the tail on. Most that fai
 - A node without a host fetches only a window of what it missed, as before.
 - Neighbours read 32 small blocks a second for a node, and two more for each new block. Behind one pin, a long tail of a chain that has stopped comes slowly.
 - A witness that returns surveys the names of the whole tail, at about 1,000 a second. So does a new one, by reading, while a handover pauses confirmations. Closing the tail in place of that would change the witnesses' protocol, and needs a model first.
-- The audit's `chores`, `limits`, `ordeals` and `extremes` still count 160 files or blocks, and were not run. The wide histories and most of the control plane play without a tail.
+- The audit's `chores`, `limits`, `ordeals` and `extremes` still count 160 files or blocks, and were not run. Most of the control plane plays without a tail, and half of the wide histories play both ways.
 
 ## Tests that changed
 

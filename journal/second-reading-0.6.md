@@ -3,7 +3,7 @@
 A model that wrote none of these changes compared the tests of `ca486a99` with those of `a8bd9de4`, and read the batch check and the compact format. All verdicts are model-labelled, and come from reading unless a run is named.
 
 **It found one new bug, since fixed: [a hostile producer could have honest relays cut off](bugs/two-formats-share-an-anchor.md).** The new weights are sound.
-No passing test's seed was changed or carved out, no test's limit was raised, and no passing test became an expected failure. But most of the control plane's tests no longer play the default retention, and the checker excuses more than it should.
+No passing test's seed was changed or carved out, no test's limit was raised, and no passing test became an expected failure. But most of the control plane's tests no longer play the default retention, and the checker excused more than it should. The last column says what has been restored since.
 
 ## Changed tests
 
@@ -11,11 +11,11 @@ No passing test's seed was changed or carved out, no test's limit was raised, an
 
 | Test | Change | What is lost | What would restore it |
 |---|---|---|---|
-| `Net::new` of the control plane, and so the wide histories; `Net::config` of `disk_faults.rs`; two cases of `audit/power_cases.py` | **Workload:** `retain_seconds = 0`. | The stories and assertions are as before, but they used to test the default. Now no random history and no sweep of disk faults has a tail, though playing the tests with one once showed four faults. | Play the wide histories a second time with `keeping_young_blocks`. |
-| The checker's `silent_gap` | **A new excuse:** a window of later deliveries demands a gap only for a block that is older than `retain_seconds`. | The excuse is true, but nothing replaces the demand. `Retention::keeps` still counts blocks, so a young block below the window is owed neither as a delivery nor as a gap. In a run of under two minutes only a 410 can show a silent loss there. The checker's own tests set 0. | Let `keeps` hold for a young block within the tail's bytes, and test the checker with 120 s. |
+| `Net::new` of the control plane, and so the wide histories; `Net::config` of `disk_faults.rs`; two cases of `audit/power_cases.py` | **Workload:** `retain_seconds = 0`. | The stories and assertions are as before, but they used to test the default. Now no random history and no sweep of disk faults has a tail, though playing the tests with one once showed four faults. | **Partly restored:** seeds 0 to 25 of the 52 wide histories are played a second time with the default, in 77 s of CPU. About half of them draw a window that has a tail. The sweeps of disk faults and the audit's two cases still have none. |
+| The checker's `silent_gap` | **A new excuse:** a window of later deliveries demands a gap only for a block that is older than `retain_seconds`. | The excuse is true, but nothing replaces the demand. `Retention::keeps` still counts blocks, so a young block below the window is owed neither as a delivery nor as a gap. In a run of under two minutes only a 410 can show a silent loss there. The checker's own tests set 0. | **Restored** by `check/tail.rs` and `must_keep`. A young block that fits is owed as a delivery while a holder is in reach, and a 410 or a gap for it is false. Once the node's own deliveries leave no room, a gap is owed. The checker's tests play 120 s. **Still excused:** young blocks in a run with a hostile node or with another node's lost disk, since neighbours' word can end the tail. The checker assumes a disk with room for twice the tail. |
 | `a_fast_chain_leaves_at_most_160_files_on_a_disk` and the test after it | **Timing,** changed after a failure at 161: the disk lags by two blocks, and not by 100 ms. | Blocks that bunch up. The old test was wrong, since its harness lacks the node's wait for a place, and the new one does what the comment always said. But it is not as strict. | `a_disk_that_is_slow_to_prune_*` in `disk_faults.rs` holds a real node to the bound, at a producer only. A relay there would close the rest. |
-| `nor_does_it_while_the_pruned_blocks_linger`, and `a_block_under_a_false_skip_*_while_it_lingers` | Their text is unchanged. | Nothing lingers now, and their nets have no tail. So the confirmed block is simply gone, as in their twins, and the branch in which it is delivered is no longer played. | Build their nets with `keeping_young_blocks` too, and wait the tail out before the last assertion. |
-| `return_to_a_fast_chain`, `lost_behind_one_far_pin`, `large_blocks_lacked` | They keep the default, which now has a tail. | True of the default, as before. But the race that they were written for lasts 120 s in place of 7, so they no longer notice a slower catch-up. | Bound the time in which the node catches up. |
+| `nor_does_it_while_the_pruned_blocks_linger`, and `a_block_under_a_false_skip_*_while_it_lingers` | Their text is unchanged. | Nothing lingers now, and their nets have no tail. So the confirmed block is simply gone, as in their twins, and the branch in which it is delivered is no longer played. | **Restored.** Each is renamed, and has a twin `*_young` that waits the tail out and demands the delivery. |
+| `return_to_a_fast_chain`, `lost_behind_one_far_pin`, `large_blocks_lacked` | They keep the default, which now has a tail. | True of the default, as before. But the race that they were written for lasts 120 s in place of 7, so they no longer notice a slower catch-up. | **Restored** for the first two: the node must have all that it missed within the 7 s of one window. `large_blocks_lacked` lost nothing, since at `a8bd9de4` its slow chain pruned no block and its burst was an expected failure. A new bound of 32 s, half as long again as the line needs, was tried there and not kept: 1 and 3 of the 64 blocks were still lacking. The promised minute holds. |
 | `a_hidden_producer_goes_on_while_*` | No 201 while one of two witnesses is down. | The promise is weaker by design, and the changelog says so. That 201 was unsound. | Nothing. |
 
 ### As strict, or stricter
