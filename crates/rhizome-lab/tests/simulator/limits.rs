@@ -356,7 +356,10 @@ fn a_node_that_is_short_of_cpu_gets_live_blocks_on_time_while_it_catches_up() {
 #[test]
 #[should_panic(expected = "broke recovers")]
 fn it_gets_them_on_time_on_other_seeds_too() {
-    assert_never_broken("recovers", [Scenario { seed: 5, ..starved_node_is_wiped() }]);
+    assert_never_broken(
+        "recovers",
+        (4..=20).map(|seed| Scenario { seed, ..starved_node_is_wiped() }),
+    );
 }
 
 #[test]

@@ -264,7 +264,9 @@ impl Seeding {
             let stuck: i32 = self.first_copies_to(view, slot).map(verdict).sum();
             // Only another neighbour can show that a generation has got on.
             let is_stuck = stuck >= 2 && view.neighbours.len() > 1;
-            self.failing.set(slot, is_stuck || view.is_out(slot));
+            // One that has the block has nothing more to report.
+            let is_finished = view.peers.has_answered(slot) && view.peers.has_enough(slot);
+            self.failing.set(slot, is_stuck || (view.is_out(slot) && !is_finished));
             self.limit_ms[slot] = limit;
             self.trusted_ms[slot] =
                 if relays && !self.failing.contains(slot) { limit } else { 0.0 };
@@ -547,6 +549,26 @@ mod tests {
         }
         seeding.review(&View::new(at(20), &block, &peers, &around));
         seeding.failing.contains(0)
+    }
+
+    #[test]
+    fn silence_counts_against_a_first_hop_only_while_it_lacks_the_block() {
+        let around = neighbourhood(PRODUCER, &[10, 10]);
+        let id = BlockId { height: Height(1), attempt: 1 };
+        let mut block = Assembly::<Ristretto>::new(at(0), id, header(1, 1 << 20), PRODUCER);
+        block.set_born(at(0), at(0));
+        let mut peers = Availability::new(block.geometry());
+        for slot in 0..2 {
+            peers.begin_feedback(slot, 1);
+            for generation in slot..block.sources() {
+                peers.record_report(slot, generation, RankReport::new(32, true, false));
+            }
+        }
+        let mut seeding = Seeding::new(block.geometry(), 0, true);
+        let view = View::new(at(1000), &block, &peers, &around);
+        assert!(view.is_out(0) && view.is_out(1));
+        seeding.review(&view);
+        assert_eq!([0, 1].map(|slot| seeding.failing.contains(slot)), [false, true]);
     }
 
     #[test]
