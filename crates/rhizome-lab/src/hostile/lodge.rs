@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use rhizome_codec::Geometry;
+use rhizome_codec::{Geometry, POINT_BYTES};
 use rhizome_mesh::backend::Shape;
 use rhizome_mesh::wire::{Feedback, Flood, Frame, PieceHead, Query, RankReport};
 use rhizome_mesh::{
@@ -31,9 +31,11 @@ impl Lodging {
         scene: &Scene<B>,
         (name, len): (BlockName, usize),
         signer: &Identity,
-        generators: Vec<u8>,
+        mut generators: Vec<u8>,
     ) -> Option<Lodging> {
         let roster = &scene.config.roster;
+        // Any other length would be refused at once.
+        generators.resize(roster.width() * POINT_BYTES, 0);
         let header = Header {
             network: roster.network_id(),
             producer: signer.key(),

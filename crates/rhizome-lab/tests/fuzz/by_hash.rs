@@ -325,7 +325,7 @@ fn strangers_block() -> ((SignedHeader, Bytes), Arc<Roster>) {
 
 /// The two hostile nodes make node 0 pull a block of the last member from one for the other.
 fn have_relayed(world: &mut World<Hollow>, header: &SignedHeader) {
-    let generators = &ROSTER.member(PeerId(4)).generators;
+    let generators = header.fields().generators_in(&ROSTER).expect("a member's block");
     world.send(0, 0, &flooded_query(&IDENTITIES[HONEST], header.name()));
     world.send(1, 0, &offer(0, header));
     world.send(1, 0, &Frame::Generators(header.name(), generators).to_vec());

@@ -29,7 +29,6 @@ fn they_are_on_time_under_a_wider_horizon() {
 }
 
 #[test]
-#[should_panic(expected = "broke on-time")]
 fn a_producer_that_restarts_among_few_witnesses_signs_on_time() {
     assert_never_broken("on-time", [fault_mix(Edition::Sixth, 7401896)]);
 }
