@@ -202,7 +202,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 
-## Fixed (499)
+## Fixed (500)
 
 | Bug | Found by |
 |---|---|
@@ -372,6 +372,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [J7. With `mtu = 9000`, a node on an ordinary lossy path falls ever further behind](j7-narrow-path-among-jumbo-frames.md) | the outside tester of the data path |
 | [J8. `explain` misreads streamed blocks](j8-explain-misreads-streamed-blocks.md) | the outside tester of streams |
 | [Under jitter and bursts, an uplink stays a fifth above its line](jitter-hides-an-overshoot.md) | a developer, when `scenarios/bursty-loss.toml` came to break `polite` on its own seed |
+| [Jitter hides the fastest train's queue, and a block then overflows the uplink](jitter-hides-the-fastest-train.md) | a test, once the draws had shifted |
 | [Joined runs outgrew a receiver's room for fragments](joined-runs-outgrow-reassembly.md) | a second reader |
 | [A request whose JSON body stalls keeps its connection for ever](json-body-has-no-timeout.md) | a tester of the clients and connectors |
 | [K1 = C14. Two false receipts lose a confirmed block](k01-false-receipts-lose-a-block.md) | outside review |

@@ -78,6 +78,12 @@ impl Baselines {
         loss.min(link.overall + 2.0 * DROPS).clamp(0.0, 0.9)
     }
 
+    /// The median link's queueing delay while the node is idle, in seconds.
+    pub fn usual_queue(&self) -> f64 {
+        let known = self.links.values().filter(|link| link.is_known());
+        median(known.map(|link| link.queue)).unwrap_or(0.0)
+    }
+
     /// What these packets of a link, the last of which waited for `queue`, show beyond its baseline.
     pub fn compare(&self, slot: Slot, packets: f64, lost: f64, queue: Duration) -> Evidence {
         let (link, random) = (self.links.get(slot).copied().unwrap_or_default(), self.loss(slot));

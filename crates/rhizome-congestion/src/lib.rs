@@ -26,6 +26,7 @@
 #![allow(rustdoc::private_intra_doc_links, reason = "the comments are for those who read the code")]
 
 mod baseline;
+mod brake;
 mod brim;
 mod calm;
 mod downlink;
@@ -269,7 +270,8 @@ impl Congestion {
         self.uplink.poll_padding()
     }
 
-    /// The rate to pace the uplink at now, which is higher during a train of padding.
+    /// The rate to pace the uplink at now, which is higher during a train of padding. It can fall with any packet
+    /// that is [`sent`](Self::sent).
     pub fn pacing_rate(&self) -> u64 {
         self.uplink.pacing_rate() as u64
     }

@@ -383,6 +383,11 @@ impl Limit {
         self.passed(&sample.common.at_worst, &Sample { stretch: sample.least_stretch, ..*sample })
     }
 
+    /// Whether a sample met no congestion, even if some links lie.
+    pub fn is_surely_clean(&self, sample: &Sample) -> bool {
+        self.passed_at_worst(sample).is_none()
+    }
+
     /// The highest limit that the sample's load would have filled, up to the one that was in force.
     fn tested(&self, sample: &Sample) -> f64 {
         sample.limit.min(sample.offered / self.policy.fill)
@@ -413,7 +418,7 @@ impl Limit {
         });
         !self.policy.is_shared
             && self.rate < self.uncut()
-            && self.passed_at_worst(sample).is_none()
+            && self.is_surely_clean(sample)
             && refuted.count() >= 2
     }
 

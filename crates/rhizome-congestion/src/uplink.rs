@@ -12,6 +12,7 @@ use rhizome_link::{LinkStats, Outward, Time};
 use rhizome_trace::Decision;
 
 use super::baseline::Baselines;
+use super::brake::Brake;
 use super::limit::{ALIKE, Bottleneck, Effect, HOLD, Limit, Policy};
 use super::peak::LAPSE;
 use super::probe::Probe;
@@ -80,6 +81,7 @@ pub(super) struct UplinkControl {
     /// Until when the neighbours are told that the uplink is congested.
     congested_until: Time,
     probe: Probe,
+    brake: Brake,
     links: Slots<OutboundLink>,
     /// No link counts as disregarded.
     pub heeds_all: bool,
@@ -117,7 +119,8 @@ impl UplinkControl {
     }
 
     pub fn pacing_rate(&self) -> f64 {
-        self.probe.rate().filter(|_| self.probe.is_sending()).unwrap_or(self.limit.limit())
+        let train = self.probe.rate().filter(|_| self.probe.is_sending());
+        train.unwrap_or(self.brake.pace(self.limit.limit()))
     }
 
     pub fn has_dropped(&self) -> bool {
@@ -193,6 +196,7 @@ impl UplinkControl {
         self.last_sent = now;
         if !is_train {
             self.probe.earn(bytes);
+            self.brake.sent(now, bytes);
             // Pieces that follow a train meet its queue, and its drops say nothing of their own rate.
             if self.intervals.back().is_some_and(|last| last.is_train && now < last.end + INTERVAL)
             {
@@ -283,9 +287,12 @@ impl UplinkControl {
                 self.is_measured |= effect != Effect::Unclear;
             } else if is_heavy && self.are_most(links.len()) {
                 self.congested_until = now + HOLD;
+            } else if self.limit.is_surely_clean(&sample) {
+                self.brake.record_clean(sample.offered);
             }
             if effect == Effect::Cut {
                 self.probe.handle_cut(now, before, &self.limit);
+                self.brake.record_cut(self.limit.rate());
                 (self.is_measured, cuts) = (true, cuts + 1);
             }
         }
@@ -306,6 +313,9 @@ impl UplinkControl {
                 self.probe.start_if_due(now, &self.limit, is_idle, host.wander);
             }
         }
+        // A train's queue counts only beyond the slack and the jitter. Where delays wander, trains are long enough.
+        let hidden = POLICY.slack[1] + self.baselines.usual_queue();
+        self.brake.update(now, self.limit.rate(), if host.wander.is_zero() { hidden } else { 0.0 });
         (cuts, narrow)
     }
 

@@ -440,7 +440,13 @@ impl<B: Backend> Multicast<B> {
         if let Some(slot) = self.around.neighbours.slot_of(outgoing.peer) {
             let numbers = first..self.overlay.next_number(outgoing.peer);
             let trailing = self.overlay.take_trailing_bytes(outgoing.peer);
-            self.around.congestion.sent(now, slot, outgoing.class, numbers, bytes + trailing);
+            let congestion = &mut self.around.congestion;
+            let pace = congestion.pacing_rate();
+            congestion.sent(now, slot, outgoing.class, numbers, bytes + trailing);
+            // A fast burst would overflow a queue before the links are next refreshed.
+            if congestion.pacing_rate() < pace {
+                self.out.uplink.set_pace(now, congestion.pacing_rate());
+            }
             if trailing > 0 && outgoing.class == Class::Bulk {
                 // `serve` has counted the pieces as if they went whole.
                 let excess = (bytes + trailing).saturating_sub(outgoing.wire_bytes(to));

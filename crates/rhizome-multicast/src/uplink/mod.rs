@@ -172,10 +172,14 @@ impl Uplink {
         self.links.remove(slot);
     }
 
+    /// Sets the rate of the whole uplink.
+    pub fn set_pace(&mut self, now: Time, bits_per_s: u64) {
+        self.pacer.set(now, bits_per_s, (bits_per_s * BURST_MS / 8000) as usize);
+    }
+
     /// Sets the pacers to the rate of the whole uplink, and to the rate that each neighbour grants.
     pub fn set_rates(&mut self, now: Time, bits_per_s: u64, neighbours: &Neighbours) {
-        let burst = (bits_per_s * BURST_MS / 8000) as usize;
-        self.pacer.set(now, bits_per_s, burst);
+        self.set_pace(now, bits_per_s);
         for (slot, link) in self.links.iter_mut() {
             let neighbour = neighbours.get(slot);
             link.is_contested = neighbour.is_some_and(|neighbour| neighbour.rates.is_contested);
