@@ -31,6 +31,9 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [When all are slow, nobody is to blame](blame.md) | current | |
 | [Datagrams](datagrams.md) | current | |
 | [Thrift](thrift.md) | current | |
+| [Sparse pieces, patient leaves and the compact format](sparse-pieces.md) | current | |
+| [What cheap leaves can gain at most](cheap-leaves.md) | current | |
+| [What crowded machines waste](crowded-waste.md) | current | |
 | [Repair](repair.md) | partly superseded | [one rule for a timeout](timeouts.md), [asking for what is lacking](lacking.md), [twelve peers](twelve-peers.md) |
 | [Patience](patience.md) | history | [one rule for a timeout](timeouts.md) |
 | [Slow nodes](slow-nodes.md) | current | |

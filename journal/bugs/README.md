@@ -130,7 +130,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [NC4. `status` stays degraded at a sound node](nc4-status-stays-degraded.md) | testers of the operator's tools and of the witnesses |
 | [NE2. A starved node on a narrow line gets live blocks late while it catches up](ne2-expiring-blocks-make-live-ones-late.md) | a tester of [ME3](me3-hiccups-slow-down-catch-up.md)'s fix |
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
-| [A small `max_block_size` keeps far fewer young blocks than the manual says](small-largest-block-cuts-the-tail.md) | [an outside check](../outside-check-of-the-cures.md) |
+| [A small `max_block_size` keeps few young blocks](small-largest-block-cuts-the-tail.md) | [an outside check](../outside-check-of-the-cures.md) |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
 ## Partly fixed (48)

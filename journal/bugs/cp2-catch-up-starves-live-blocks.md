@@ -14,11 +14,15 @@
 - Pulls stop up to 450 ms before the next live block is expected, by the last interval.
 - The node's own stalls do not make a fetch overdue. That had turned catch-up into searches after 18 s, and those do not give way.
 
+The producer also made it worse. A first hop that has the whole block stops its feedback, and was then taken for silent. So the producer released all its parity, 269 generations for 213,
+and only the starved node was left to take them. Such a first hop no longer counts as failing. On seeds 1 to 20, `recovers` broke on 9 before that, and on 5 after.
+
 **What failed,** simulated, on seed 1. The slowest block from 6 s on took 1.9 s with the first rule alone, and 1.7 s with the first three. Windows of 32 or 16 generations left 1.7 and 1.6 s, and would slow a far node's catch-up.
+Holding a missed block's hash back while a live one passes cured one traced case, and left the count of broken seeds as it was, with and without the producer's fix. An earlier stop of the pulls only traded `recovers` for `catch-up`.
 
 **Test.** `a_node_that_is_short_of_cpu_gets_live_blocks_on_time_while_it_catches_up` in `crates/rhizome-lab/tests/simulator/limits.rs`. Simulated on 0.08 cores, the p99 was 3.9 to 4.6 s. A block alone takes 1.3 s there.
 
 **Cost.** A starved node catches up more slowly. The test's node makes up 24 blocks of 8 MiB in 58 s, where it took 52 s with the first three rules. Where blocks come at uneven times, the fourth rule gains nothing.
 
-**Still open.** The test's scenario holds `recovers` on only 13 of 20 fresh seeds, and every promise on 7. Of the seven that broke `recovers` we read five, where the slowest block took 1.6 to 1.9 s. On three, the node also lacked up to 4 blocks after 60 s, which breaks `catch-up`.
-Part of that is the plain cost of a block on 0.08 cores. With the disk kept, two of those seeds still broke `on-time`, at 1.56 and 1.58 s, but held `recovers`. `it_gets_them_on_time_on_other_seeds_too` is expected to fail.
+**Still open.** Of seeds 1 to 20, the test's scenario breaks `recovers` on 5, `on-time` on 11 and `catch-up` on 2. With the compact format, `recovers` broke on 2 even before the producer's fix.
+Part of that is the plain cost of a block on 0.08 cores. With the disk kept, two late seeds still broke `on-time`, at 1.56 and 1.58 s, but held `recovers`. `it_gets_them_on_time_on_other_seeds_too` searches seeds 4 to 20, and is expected to fail.

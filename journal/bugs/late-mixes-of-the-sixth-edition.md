@@ -19,6 +19,7 @@ One of the seven had come back with an empty disk 7 s before. That its answer is
 
 **Fix.** None. The wider horizon was tried, as above. It only puts the stop off, and lets a hostile producer send as many turns early. Fewer answers would let a producer with an old disk sign a height twice.
 
-**Test.** In `crates/rhizome-lab/tests/simulator/late_mixes.rs`, `blocks_are_on_time_although_positions_stand_still` and `a_producer_that_restarts_among_few_witnesses_signs_on_time` are expected to fail. `they_are_on_time_under_a_wider_horizon` passes.
+**Test.** In `crates/rhizome-lab/tests/simulator/late_mixes.rs`, `blocks_are_on_time_although_positions_stand_still` is expected to fail, and `they_are_on_time_under_a_wider_horizon` passes.
+`a_producer_that_restarts_among_few_witnesses_signs_on_time` plays 7401896, which has held since protocol 14. We have not traced why, so that cause counts as open, and no test shows it.
 
 **Cost.** None.

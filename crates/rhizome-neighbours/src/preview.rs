@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Preview {
-    /// A producer codes its blocks in the newest format.
+    /// A producer codes its blocks in the compact format, which saves a relay 6 % of its datagrams and an eighth of
+    /// the runs that it verifies. It is off because it changes every simulated run. Turn it on with the others, once
+    /// the slowest deliveries on crowded machines are no worse. See `journal/sparse-pieces.md`.
     pub format: bool,
 
     /// A node declines generations that would come too late, and a leaf with time to spare gets thin bursts. That saves
