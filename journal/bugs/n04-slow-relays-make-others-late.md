@@ -17,10 +17,12 @@ chain, so they fall behind it: their slowest delivery takes 15 to 23 s, where it
 
 **Still open.** With only one neighbour on a good line, all nodes are still late. `on-time` breaks on about one seed in fifty: on seed 16 of 46 with the epochs, at 3,025 ms, and once the draws had shifted on seed 26 of 48, at 1,603. We did not trace it.
 0.3.0 held on all 46, so it is either a rare draw or a new fault. An expected failure plays further seeds until one breaks. `lean` breaks at the good nodes on 10 of the 12 fresh seeds, and did on 7. On the first seed they receive 1.67 times the block, and did 1.48. `stable` breaks as before, since nobody is told to wait.
-Give the producer neighbours on good lines. `good_nodes_among_a_majority_of_slow_relays_are_lean` is expected to fail.
+Give the producer neighbours on good lines.
 
 Since [shares](../shares.md), a relay with under 67 Mbit/s of downlink offers a quarter of its rate, and is dealt fewer stripes. Simulated, `lean` then holds on 8 seeds of 10, at 1.32 to 1.39.
-On one of the others, at 1.63, the producer penalises its good neighbours for taking too much, and releases all parity. So the test of `lean` is still expected to fail.
+On one of the others, at 1.63, the producer penalises its good neighbours for taking too much, and releases all parity.
+Since a first hop that has the block [no longer counts as silent](cp2-catch-up-starves-live-blocks.md), `lean` holds on 29 of seeds 1 to 32, and breaks at 1.44 to 1.60 on 20, 23 and 31.
+`good_nodes_among_a_majority_of_slow_relays_are_lean` passes, and `they_are_lean_among_slow_relays_on_further_seeds_too` is expected to fail.
 
 **Seed 16 was late again at `3c136249`,** with a p99 of 2,959 ms. The good nodes had block 2 after 1,183 to 1,213 ms, since the producer had just cut its rate from 200 to 84 Mbit/s.
 The producer held the *arrival* of their feedback against its deadline of 1,250 ms, and two of the three were far from it. So the block stayed in the window for 3.7 s.
