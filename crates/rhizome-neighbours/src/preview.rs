@@ -21,6 +21,9 @@ pub struct Preview {
     /// A node declines generations that would come too late, and a leaf with time to spare gets thin bursts. That saves
     /// 400 to 800 of a relay's datagrams for a block of 8 MiB. It is off only until the fault tests have passed with
     /// their new seeds: turn it on where datagrams or bytes are dear. See `journal/thrift.md`.
+    ///
+    /// It also keeps a producer from releasing parity for the silence of neighbours that all have the block. That
+    /// shows an open bug on one run of the regression suite: see `journal/bugs/k09-more-than-twelve-peers.md`.
     pub thrift: bool,
 
     /// A node goes by the witnesses' vouchers in place of polls, sends no probe that would learn nothing, and stays on

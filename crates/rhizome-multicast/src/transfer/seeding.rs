@@ -247,6 +247,8 @@ impl Seeding {
     /// Returns whether there is more to send.
     pub fn review<B: Backend>(&mut self, view: &View<'_, B>) -> bool {
         let (usual_rtt_ms, usual_wait_ms) = (usual_rtt_ms(view), self.usual_wait_ms(view));
+        let is_any_behind = view.peers.peers().iter().any(|slot| !view.peers.has_enough(slot));
+        let may_finish = is_any_behind || view.tuning.preview.thrift;
         for (slot, neighbour) in view.neighbours.iter() {
             let links_ms = usual_rtt_ms + in_ms(neighbour.link.rtt + view.slowdown());
             let relays = self.passed_on_share(view, slot) > 0.0
@@ -265,7 +267,8 @@ impl Seeding {
             // Only another neighbour can show that a generation has got on.
             let is_stuck = stuck >= 2 && view.neighbours.len() > 1;
             // One that has the block has nothing more to report.
-            let is_finished = view.peers.has_answered(slot) && view.peers.has_enough(slot);
+            let is_finished =
+                may_finish && view.peers.has_answered(slot) && view.peers.has_enough(slot);
             self.failing.set(slot, is_stuck || (view.is_out(slot) && !is_finished));
             self.limit_ms[slot] = limit;
             self.trusted_ms[slot] =
@@ -559,6 +562,7 @@ mod tests {
         block.set_born(at(0), at(0));
         let mut peers = Availability::new(block.geometry());
         for slot in 0..2 {
+            peers.join(slot);
             peers.begin_feedback(slot, 1);
             for generation in slot..block.sources() {
                 peers.record_report(slot, generation, RankReport::new(32, true, false));
