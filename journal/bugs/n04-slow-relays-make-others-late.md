@@ -21,7 +21,7 @@ Give the producer neighbours on good lines.
 
 Since [shares](../shares.md), a relay with under 67 Mbit/s of downlink offers a quarter of its rate, and is dealt fewer stripes. Simulated, `lean` then holds on 8 seeds of 10, at 1.32 to 1.39.
 On one of the others, at 1.63, the producer penalises its good neighbours for taking too much, and releases all parity.
-Since a first hop that has the block [no longer counts as silent](cp2-catch-up-starves-live-blocks.md), `lean` holds on 29 of seeds 1 to 32, and breaks at 1.44 to 1.60 on 20, 23 and 31.
+When no first hop that has the block [counts as silent](cp2-catch-up-starves-live-blocks.md), `lean` holds on 29 of seeds 1 to 32, and breaks at 1.44 to 1.60 on 20, 23 and 31.
 `good_nodes_among_a_majority_of_slow_relays_are_lean` passes, and `they_are_lean_among_slow_relays_on_further_seeds_too` is expected to fail.
 
 **Seed 16 was late again at `3c136249`,** with a p99 of 2,959 ms. The good nodes had block 2 after 1,183 to 1,213 ms, since the producer had just cut its rate from 200 to 84 Mbit/s.
