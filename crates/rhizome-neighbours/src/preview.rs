@@ -37,6 +37,9 @@ pub struct Preview {
     /// changes every run in which a node returns. Turn it on with the others, and then delete the mesh's
     /// `turns/by_starvation.rs`. See `journal/slack.md`.
     pub slack: bool,
+
+    /// Trials on crowded machines.
+    pub lean: bool,
 }
 
 impl Preview {
@@ -48,7 +51,7 @@ impl Preview {
     pub const ALL: Preview = Preview::every(true);
 
     const fn every(on: bool) -> Preview {
-        Preview { format: on, thrift: on, quiet: on, slack: on }
+        Preview { format: on, thrift: on, quiet: on, slack: on, lean: on }
     }
 
     /// The switches that the environment names.
@@ -66,7 +69,7 @@ impl std::str::FromStr for Preview {
     type Err = UnknownSwitch;
 
     fn from_str(names: &str) -> Result<Preview, UnknownSwitch> {
-        let mut preview = Preview::NONE;
+        let mut preview = Preview { slack: false, lean: false, ..Preview::ALL };
         for name in names.split(',').map(str::trim).filter(|name| !name.is_empty()) {
             match name {
                 "all" => preview = Preview::ALL,
@@ -74,6 +77,7 @@ impl std::str::FromStr for Preview {
                 "thrift" => preview.thrift = true,
                 "quiet" => preview.quiet = true,
                 "slack" => preview.slack = true,
+                "lean" => preview.lean = true,
                 _ => return Err(UnknownSwitch(name.to_owned())),
             }
         }

@@ -119,8 +119,9 @@ impl World {
         let members = nodes.iter().enumerate().map(member).collect();
         let roster = Roster::new("test", 1500, 1 << 20, Schedule::Any, members);
         let roster = Arc::new(roster.expect("a valid roster"));
-        let is_quiet = std::env::var("RHIZOME_PREVIEW")
-            .is_ok_and(|names| names.contains("quiet") || names == "all");
+        let is_quiet = true
+            || std::env::var("RHIZOME_PREVIEW")
+                .is_ok_and(|names| names.contains("quiet") || names == "all");
         let (tuning, queue) = (OverlayTuning::default(), BinaryHeap::new());
         World { now: Time::ZERO, nodes, roster, tuning, is_quiet, datagrams: 0, loss, queue, rng }
     }
