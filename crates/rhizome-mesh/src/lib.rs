@@ -81,10 +81,10 @@ pub use rhizome_multicast::time;
 pub use rhizome_multicast::trees::Size;
 pub use rhizome_multicast::uplink::{Outgoing, Transmit};
 pub use rhizome_overlay::{
-    AddressError, ChangeKind, Edit, Genesis, Identity, KeyFileError, Member, MemberAddress,
-    MemberChange, MemberFault, MemberName, NameError, NoSchedule, Pin, Place, Positions, PublicKey,
-    Roster, RosterError, Schedule, SignerKey, SlotClock, Standing, SuccessionError, Votes,
-    WithoutPosition, WitnessSet,
+    AddressError, ChangeKind, Edit, Finality, FinalityError, Genesis, Identity, KeyFileError,
+    Member, MemberAddress, MemberChange, MemberFault, MemberName, NameError, NoSchedule, Pin,
+    Place, Positions, PublicKey, Roster, RosterError, Schedule, SignerKey, SlotClock, Standing,
+    SuccessionError, Votes, WithoutPosition, WitnessSet,
 };
 pub use rhizome_wire::header::{Header, Hub, SignedHeader, Stream};
 pub use rhizome_wire::manifest::Manifest;

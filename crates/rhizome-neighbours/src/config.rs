@@ -7,8 +7,8 @@ use std::time::Duration;
 use rhizome_codec::Format;
 use rhizome_link::{Offer, PeerId};
 use rhizome_overlay::{
-    Identity, MAX_NEIGHBOURS, MemberAddress, NoSchedule, OverlayTuning, Pin, PublicKey, Roster,
-    Standing, SuccessionError,
+    FinalityError, Identity, MAX_NEIGHBOURS, MemberAddress, NoSchedule, OverlayTuning, Pin,
+    PublicKey, Roster, Standing, SuccessionError,
 };
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +88,9 @@ pub enum ConfigError {
     /// The roster does not say which producer may sign a height.
     #[error(transparent)]
     NoSchedule(#[from] NoSchedule),
+    /// The roster's other settings do not suit its `finality`.
+    #[error(transparent)]
+    Finality(#[from] FinalityError),
     /// A new roster cannot follow the one in force.
     #[error(transparent)]
     Succession(#[from] SuccessionError),
@@ -267,6 +270,7 @@ impl Config {
     /// pins. Returns this node's.
     pub fn validate(&mut self) -> Result<PeerId, ConfigError> {
         self.roster.check_schedule()?;
+        self.roster.check_finality()?;
         let own = self.identity.key();
         let mut keys = BTreeMap::from([(own, self.identity.link_key())]);
         for &Pin { key, link_key, .. } in &self.pins {

@@ -19,8 +19,8 @@ pub use overlay::{
     Beacon, Change, DialReason, MAX_NEIGHBOURS, Overlay, OverlayTuning, Pin, Role, eligible, lot,
 };
 pub use roster::{
-    AddressError, ChangeKind, Committee, Digest, Edit, Genesis, Keepers, Member, MemberAddress,
-    MemberChange, MemberFault, MemberName, NameError, NoSchedule, Place, Positions, Roster,
-    RosterError, Schedule, SignerKey, SlotClock, Stakes, Standing, SuccessionError, Terms, Votes,
-    WithoutPosition, WitnessSet,
+    AddressError, ChangeKind, Committee, Digest, Edit, Finality, FinalityError, Genesis, Keepers,
+    Member, MemberAddress, MemberChange, MemberFault, MemberName, NameError, NoSchedule, Place,
+    Positions, Roster, RosterError, Schedule, SignerKey, SlotClock, Stakes, Standing,
+    SuccessionError, Terms, Votes, WithoutPosition, WitnessSet,
 };
