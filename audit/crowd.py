@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A hundred real nodes, so that witnesses and polls are drawn by lot. Two producers race, under loss, partitions, kills and lost disks.
+"""A hundred real nodes, so that witnesses are drawn by lot. Two producers race, under loss, partitions, kills and lost disks.
 
     python3 audit/crowd.py BINARY crowd
 

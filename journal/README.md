@@ -118,7 +118,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [What a witness holds](custody.md) | current | |
 | [The `genesis` line](genesis-line.md) | current | |
 | [Unconfirmed blocks](unconfirmed-blocks.md) | current | |
-| [Lookouts](lookouts.md) | current | [idling](idling.md) |
+| [Lookouts](lookouts.md) | history | [idling](idling.md) |
 | [Skips](skips.md) | current | |
 | [Asking for names](inquiries.md) | current | |
 | [A pin's tallies](tallies.md) | current | |

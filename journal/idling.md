@@ -1,7 +1,7 @@
 # Idling: vouchers in place of polls, and no probe that learns nothing
 
-**With `preview.quiet`, an idle node handles 0.49 of the datagrams, wakes a quarter as often, and takes 0.55 of the CPU.** The aim of a third of the CPU is missed.
-Under load a relay handles 850 fewer datagrams a block, at the same p99. Without the switch, simulated runs have the same hash as before.
+**An idle node handles 0.49 of the datagrams, wakes a quarter as often, and takes 0.55 of the CPU.** The aim of a third of the CPU is missed.
+Under load a relay handles 850 fewer datagrams a block, at the same p99. All this was measured behind the switch `quiet`, and is now the only path.
 
 ## The problem
 
@@ -90,7 +90,7 @@ Of the 17 ms, sends take 18 %, signatures 17 %, reading and opening 15 %, and sl
 | Keepalives on demand, after two are missed | By calculation 7 a second for 10, and more wake-ups. |
 | Fewer signatures, from fixed seats or in batches | It would save at most 1 ms. |
 
-## When the switch goes on
+## When the switch went on
 
-The lot and its lookouts can be deleted, with the two tests that count their polls or expect them to fail. `shunned_neighbours_are_replaced_unless_nobody_else_is_left` then fails on its seed.
+The lot and its lookouts were deleted. `shunned_neighbours_are_replaced_unless_nobody_else_is_left` then failed on its seed.
 It fails on 8 of 40 seeds without the switch, and on 5 with it. The likely cause is that a useless neighbour which loss has silenced for 300 ms is taken for crashed, and shunned for only 2 s.

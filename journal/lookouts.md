@@ -1,5 +1,7 @@
 # Lookouts: how a node that goes by its lot sees a handover
 
+This is history: [vouchers](idling.md) have replaced the lot and its lookouts.
+
 **Problem.** A node must learn within 5 s that its witnesses have left office, or [it is ready without their successors' blocks](bugs/lot-outlasts-its-epoch.md). But 3,000 nodes cannot all poll 64 witnesses every 2 s.
 
 ## Options

@@ -1,7 +1,7 @@
 # Sparse pieces, patient leaves and the compact format
 
 **A header now names its block's format, and format 2 takes 6 % off a relay's datagrams. With the cheaper kernels, it takes a fifth off its CPU.** Alone it gains little time on crowded machines.
-Producers use it only with `RHIZOME_PREVIEW=format`, and every node reads both. [The protocol](../docs/protocol.md) has the layout.
+Producers use it, and every node reads both. It was measured behind the switch `format`, and `--tune format=1` still plays the old one. [The protocol](../docs/protocol.md) has the layout.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Thrift: declining what would come too late
 
 **A node now declines the generations that would come after it has enough, and a leaf with time to spare gets thin bursts. That saves 400 to 830 of a relay's datagrams for a block of 8 MiB.**
-The p99 moves by less than its noise, except perhaps at 30 % loss, where it is 8 ± 5 ms later. The p50 is up to 9 ms later. Both rules are behind the switch `thrift`.
+The p99 moves by less than its noise, except perhaps at 30 % loss, where it is 8 ± 5 ms later. The p50 is up to 9 ms later. Both rules were measured behind the switch `thrift`, and are now the only path.
 
 **A fifth of the generations count as pulled on crowded machines, and that is nearly harmless.** Manifests and feedback got no cheaper: all that we tried moved the waste elsewhere.
 

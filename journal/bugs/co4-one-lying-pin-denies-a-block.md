@@ -21,6 +21,6 @@ One pin of two may still be down. A follower that pins only followers also needs
 
 Asking for half of all would deadlock a follower that serves more nodes than serve it. A cure needs pins with a direction, or witnesses that sign their answers. Neither was tried.
 
-**[Second reading for 0.6](../second-reading-0.6.md#the-sixteen-assumptions)** (model-labelled, by reading). It has a cure, and half of it is built. Under the switch `quiet`, drawn witnesses sign their newest heights, as [vouchers](../../docs/protocol.md#confirming-blocks).
+**[Second reading for 0.6](../second-reading-0.6.md#the-sixteen-assumptions)** (model-labelled, by reading). It has a cure, and half of it is built. Drawn witnesses sign their newest heights, as [vouchers](../../docs/protocol.md#confirming-blocks).
 Let all witnesses sign them, and let pins pass them on. For a 404, the witnesses must also sign a stamp that the follower drew, or a root over many such stamps. A lying pin can then only withhold, which gives 503.
 The follower must first know the witnesses in office, which today it may take from its pins. Untried.

@@ -15,7 +15,7 @@
 - The node's own stalls do not make a fetch overdue. That had turned catch-up into searches after 18 s, and those do not give way.
 
 The producer also made it worse. A first hop that has the whole block stops its feedback, and was then taken for silent. So the producer released all its parity, 269 generations for 213,
-and only the starved node was left to take them. Such a first hop no longer counts as failing while any neighbour lacks the block. Once all have it, that holds only under the switch `thrift`, since it changes ordinary runs too. On seeds 1 to 20, `recovers` broke on 9 before that, and on 5 after.
+and only the starved node was left to take them. Such a first hop no longer counts as failing. On seeds 1 to 20, `recovers` broke on 9 before that, and on 5 after.
 
 **What failed,** simulated, on seed 1. The slowest block from 6 s on took 1.9 s with the first rule alone, and 1.7 s with the first three. Windows of 32 or 16 generations left 1.7 and 1.6 s, and would slow a far node's catch-up.
 Holding a missed block's hash back while a live one passes cured one traced case, and left the count of broken seeds as it was, with and without the producer's fix. An earlier stop of the pulls only traded `recovers` for `catch-up`.

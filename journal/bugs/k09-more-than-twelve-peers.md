@@ -38,7 +38,7 @@ Neighbours could tell each other whom they have cut off, and a holder could refu
 That try is a new block, so a parent pushed to a child whose link was older, although the child had used its twelve places on the stream. A parent that had the stream now waits for each child to answer, as for any block that is sent again.
 `a_second_try_takes_no_thirteenth_peer` in `crates/rhizome-lab/tests/simulator/streams.rs` shows it on seed 3.
 
-**Before `thrift` goes on.** Under that switch a producer releases no parity for silent neighbours that [all have the block](cp2-catch-up-starves-live-blocks.md). With that change alone, three nodes have a thirteenth peer in
+**Since `thrift` went on,** a producer releases no parity for silent neighbours that [all have the block](cp2-catch-up-starves-live-blocks.md). With that change alone, three nodes have a thirteenth peer in
 `rhizome sim scenarios/target.toml --nodes 100 --blocks 3 --seed 6 --hollow --producer-city Tokyo`, which is a run of the regression suite. It is not traced, and the baseline does not excuse it.
 
 ## The waiver in steps

@@ -108,7 +108,7 @@ impl Inquiries {
         let mut refused = stuck.to_vec();
         refused.retain(|&height| !own.table.listed(height).is_some_and(Entry::is_lacking));
         if !refused.is_empty() {
-            polls.bypass_lot(now, &refused);
+            polls.bypass_vouchers(now, &refused);
         }
         let mut unwatched = stuck.to_vec();
         unwatched.retain(|&height| !self.rechecks.watches(height));

@@ -58,7 +58,7 @@ pub use epochs::{Epoch, saved_epoch};
 pub use judge::{Admission, Judge};
 pub use mesh::Mesh;
 pub use produce::{MAX_BEGUN, StreamId};
-pub use rhizome_codec::{Kernel, KernelCeiling, prepare_parity};
+pub use rhizome_codec::{Format, Kernel, KernelCeiling, prepare_parity};
 pub use rhizome_link::{Offer, PeerId, Time};
 pub use rhizome_multicast::allowance::Allowance;
 pub use rhizome_multicast::backend;

@@ -84,7 +84,6 @@ impl<B: Backend> Multicast<B> {
             Overlay::offering(offer, now, &config.identity, me, Arc::clone(roster), &known, seed)
                 .with_pins(&config.pins)
                 .with_tuning(tuning.overlay)
-                .with_quiet(tuning.preview.quiet)
                 .with_trace(around.trace.clone());
         overlay.set_may_wait(may_wait);
         let mut out = Output::new(Uplink::new(uplink));

@@ -105,6 +105,9 @@ pub struct Tuning {
     pub overlay: OverlayTuning,
     /// The newest version of the protocol that it offers. A higher one plays a later release.
     pub newest_protocol: u8,
+    /// The format in which it codes its own blocks, by number. It reads all. An older one plays an earlier release.
+    #[serde(with = "format_number")]
+    pub format: Format,
     /// Whether blocks are pushed down trees at all. If not, everything is pulled.
     pub push: bool,
     /// For how many of the next producers trees are kept ready.
@@ -129,11 +132,28 @@ pub struct Tuning {
     pub preview: Preview,
 }
 
+mod format_number {
+    use rhizome_codec::Format;
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(format: &Format, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u8(format.number())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Format, D::Error> {
+        let number = u8::deserialize(deserializer)?;
+        Format::from_number(number)
+            .ok_or_else(|| Error::custom(format!("there is no block format {number}")))
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Tuning {
             overlay: OverlayTuning::default(),
             newest_protocol: Offer::CURRENT.newest,
+            format: Format::Compact,
             push: true,
             warm_producers: 5,
             hop_ms: 9.0,
@@ -241,14 +261,9 @@ impl Config {
         self.publish_copies.min(self.possible_sources())
     }
 
-    /// The format in which this node codes its own blocks.
-    pub fn format(&self) -> Format {
-        if self.tuning.preview.format { Format::Compact } else { Format::Dense }
-    }
-
     /// The field elements in a usual piece, for estimates that do not know their block.
     pub fn usual_width(&self) -> usize {
-        match self.format() {
+        match self.tuning.format {
             Format::Dense => self.roster.width(),
             Format::Compact => *self.roster.widths().end(),
         }

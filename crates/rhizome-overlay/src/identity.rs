@@ -97,11 +97,6 @@ impl Identity {
             .then(|| DirectKey::derive(&shared, [self.key().0, theirs.0], network_id))
     }
 
-    /// The key of the lot by which a node draws the members that it polls.
-    pub(crate) fn witness_seed(&self) -> Zeroizing<[u8; 32]> {
-        blake3::derive_key("rhizome v1 witness seed", &*self.secret).into()
-    }
-
     /// The secret by which two processes with this identity know each other.
     pub(crate) fn twin_key(&self) -> Zeroizing<[u8; 32]> {
         blake3::derive_key("rhizome v1 twin key", &*self.secret).into()

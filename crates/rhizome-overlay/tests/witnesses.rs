@@ -115,10 +115,7 @@ fn equal_members_win_one_seat_each_and_a_newcomer_displaces_one_at_most() {
     assert_eq!((before.wish(1).len(), before.wish(1).total()), (64, 64));
     assert!(before.wish(1).weight(|key| after.wish(1).contains(key)) >= 63);
 
-    let lots = [0, 1].map(|me| before.secret_lot(&identity(me), 1).unwrap());
-    assert!(!lots[0].contains(&key(0)) && lots[0].len() == 64);
-    assert!(lots[0].weight(|key| lots[1].contains(key)) < 40);
-    assert_eq!(roster(members(&[1; 64], 1)).secret_lot(&identity(0), 1), None);
+    assert!(before.draws_seats(1) && !roster(members(&[1; 64], 1)).draws_seats(1));
 }
 
 #[test]

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use rhizome_mesh::{KernelCeiling, Preview, Work};
+use rhizome_mesh::{Format, KernelCeiling, Work};
 
 // The packet thread.
 /// Waking up, the mean share of timers and upkeep, and going back to sleep.
@@ -143,13 +143,16 @@ pub(super) fn step(datagrams: usize, bytes: usize, single_datagrams: bool) -> Du
 
 impl Kernel {
     /// The costs on a processor whose best kernel is the `ceiling`, whichever processor runs the simulation.
-    pub fn of(ceiling: KernelCeiling, preview: Preview) -> Self {
+    pub fn of(ceiling: KernelCeiling, format: Format) -> Self {
         let (dense, compact) = match ceiling {
             KernelCeiling::Portable => (PORTABLE, PORTABLE_COMPACT),
             KernelCeiling::Avx2 => (AVX2, AVX2_COMPACT),
             KernelCeiling::Ifma => (IFMA, IFMA_COMPACT),
         };
-        if preview.format { compact } else { dense }
+        match format {
+            Format::Dense => dense,
+            Format::Compact => compact,
+        }
     }
 
     /// Making a run of `pieces` from so many `rows`.

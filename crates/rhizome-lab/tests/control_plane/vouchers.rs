@@ -1,4 +1,4 @@
-//! The witnesses' vouchers, which keep the other nodes ready in place of polls while `preview.quiet` is on.
+//! The witnesses' vouchers, which keep the other nodes ready in place of polls.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -14,10 +14,8 @@ use crate::receipts::Directs;
 const COUNT: usize = 100;
 
 /// [`COUNT`] members, and followers up to `count`. Node 0 produces.
-fn quiet(count: usize) -> Net {
-    let mut net = Net::new(count, roster(members(COUNT, 1), Schedule::Any));
-    net.nodes.iter_mut().for_each(|node| node.config.tuning.preview.quiet = true);
-    net
+fn network(count: usize) -> Net {
+    Net::new(count, roster(members(COUNT, 1), Schedule::Any))
 }
 
 /// Starts the network, and returns its witnesses and the other members. Neither list has the producer.
@@ -77,10 +75,10 @@ impl Meddler for Hoard {
     }
 }
 
-/// One read of the witnesses is under 200 datagrams, and is due once in this time. A lot would take over 2,000.
+/// One read of the witnesses is under 200 datagrams, and is due once in this time. Polls every 2 s would take over 2,000.
 #[test]
 fn nodes_stay_ready_through_loss_and_blocks_on_one_read_in_half_a_minute() {
-    let mut net = quiet(COUNT);
+    let mut net = network(COUNT);
     let (_, plain) = start(&mut net);
     net.loss = 0.3;
     net.nodes.iter_mut().for_each(|node| node.delay_ms = 40);
@@ -95,7 +93,7 @@ fn nodes_stay_ready_through_loss_and_blocks_on_one_read_in_half_a_minute() {
 #[test]
 fn a_cut_around_a_quorum_leaves_nobody_outside_ready_whichever_seats_it_takes() {
     for is_reversed in [false, true] {
-        let mut net = quiet(COUNT);
+        let mut net = network(COUNT);
         let (mut seated, plain) = start(&mut net);
         if is_reversed {
             seated.reverse();
@@ -110,7 +108,7 @@ fn a_cut_around_a_quorum_leaves_nobody_outside_ready_whichever_seats_it_takes() 
 
 #[test]
 fn vouchers_that_a_neighbour_has_held_back_count_from_when_they_were_signed() {
-    let mut net = quiet(COUNT);
+    let mut net = network(COUNT);
     let (seated, plain) = start(&mut net);
     let near = net.neighbours(0);
     let is_far = |node: &usize| plain.contains(node) && !near.contains(node);
@@ -131,7 +129,7 @@ fn vouchers_that_a_neighbour_has_held_back_count_from_when_they_were_signed() {
 
 #[test]
 fn vouchers_alone_keep_a_node_ready_but_give_no_404() {
-    let mut net = quiet(COUNT);
+    let mut net = network(COUNT);
     let (seated, plain) = start(&mut net);
     let node = plain[0];
     assert_eq!(net.request(node, 1), "404");
@@ -146,7 +144,7 @@ fn vouchers_alone_keep_a_node_ready_but_give_no_404() {
 
 #[test]
 fn a_neighbour_that_alters_a_voucher_is_cut_off() {
-    let mut net = quiet(COUNT);
+    let mut net = network(COUNT);
     let (_, plain) = start(&mut net);
     let (victim, mut hoard) = (plain[0], Hoard::gather(&mut net, 2500));
     let (honest, liar) = (net.neighbours(victim)[0], net.neighbours(victim)[1]);
@@ -170,7 +168,7 @@ fn a_neighbour_that_alters_a_voucher_is_cut_off() {
 
 #[test]
 fn witnesses_that_stop_and_return_with_new_clocks_make_no_node_unready() {
-    let mut net = quiet(COUNT);
+    let mut net = network(COUNT);
     let (seated, plain) = start(&mut net);
     for third in seated.chunks(20).take(3) {
         third.iter().for_each(|&node| net.stop(node));
@@ -183,10 +181,10 @@ fn witnesses_that_stop_and_return_with_new_clocks_make_no_node_unready() {
 
 #[test]
 fn nodes_stay_ready_beside_witnesses_that_sign_no_vouchers() {
-    let mut net = quiet(COUNT);
+    let mut net = network(COUNT);
     let seats = net.nodes[0].config.roster.stakeholders();
     for node in (0..COUNT).filter(|&node| seats.contains(&identity(node).key())) {
-        net.nodes[node].config.tuning.preview.quiet = false;
+        net.nodes[node].filter = Some(Box::new(|frame| !matches!(frame, Frame::Vouchers(_))));
     }
     let (_, plain) = start(&mut net);
     polls_while_ready(&mut net, &plain, 8000);
@@ -194,7 +192,7 @@ fn nodes_stay_ready_beside_witnesses_that_sign_no_vouchers() {
 
 #[test]
 fn a_follower_is_ready_on_its_pins_vouchers_and_no_longer_than_they_last() {
-    let (mut net, follower) = (quiet(COUNT + 1), COUNT);
+    let (mut net, follower) = (network(COUNT + 1), COUNT);
     let seats = net.nodes[0].config.roster.stakeholders();
     let sentry = (1..COUNT).rfind(|&node| !seats.contains(&identity(node).key())).unwrap();
     link(&mut net, sentry, follower);
@@ -213,7 +211,7 @@ fn a_follower_is_ready_on_its_pins_vouchers_and_no_longer_than_they_last() {
 /// Only the old and the new witnesses load the roster.
 #[test]
 fn a_handover_makes_no_node_unready_and_the_old_witnesses_vouch_no_more() {
-    let mut net = quiet(COUNT);
+    let mut net = network(COUNT);
     let (seated, plain) = start(&mut net);
     let (now, mut all) = (net.now, members(COUNT, 1));
     let heirs = Vec::from_iter(net.neighbours(0).into_iter().take(3).chain([0]));

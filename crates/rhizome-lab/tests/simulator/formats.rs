@@ -4,21 +4,20 @@ use rhizome_lab::map::Map;
 use rhizome_lab::report::Report;
 use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::{self, Arithmetic, Settings};
-use rhizome_mesh::{Preview, Tuning};
+use rhizome_mesh::{Format, Tuning};
 
 use crate::{assert_held, scenario};
 
-fn play(scenario: &Scenario, arithmetic: Arithmetic, format: bool, exercised: &[&str]) -> Report {
-    let preview = Preview { format, ..Preview::default() };
+fn play(scenario: &Scenario, arithmetic: Arithmetic, format: Format, exercised: &[&str]) -> Report {
     let settings =
-        Settings { tuning: Tuning { preview, ..Tuning::default() }, ..Settings::default() };
+        Settings { tuning: Tuning { format, ..Tuning::default() }, ..Settings::default() };
     let plan = scenario.resolve(Map::built_in()).expect("a valid plan");
     assert_held(scenario, &sim::simulate(&plan, arithmetic, &settings).expect("a run"), exercised)
 }
 
 #[test]
 fn compact_blocks_take_fewer_datagrams_and_are_still_recoded_before_they_are_decoded() {
-    let [dense, compact] = [false, true].map(|format| {
+    let [dense, compact] = Format::ALL.map(|format| {
         play(
             &scenario("nodes = 100\nblocks = 2\nhostile = 0.02"),
             Arithmetic::Hollow,
@@ -37,7 +36,12 @@ fn compact_blocks_take_fewer_datagrams_and_are_still_recoded_before_they_are_dec
 fn compact_blocks_of_awkward_sizes_arrive_with_their_bytes() {
     let sizes = [1, 1417, 1418, 12 * 1417, 13 * 1417, 32 * 1417, 32 * 1417 + 1, 2_000_000];
     let text = format!("nodes = 16\nblocks = 8\nblock_sizes = {sizes:?}");
-    play(&scenario(&text), Arithmetic::Full, true, &["right-bytes", "once", "on-time", "fair"]);
+    play(
+        &scenario(&text),
+        Arithmetic::Full,
+        Format::Compact,
+        &["right-bytes", "once", "on-time", "fair"],
+    );
 }
 
 #[test]
@@ -47,6 +51,6 @@ fn no_attack_on_pieces_harms_a_compact_block() {
     for (attacker, exercised) in cut_off.into_iter().chain(outlasted) {
         let mut scenario = scenario("nodes = 16\nblocks = 3\nblock_sizes = [1400000]");
         scenario.add_attacker(attacker);
-        play(&scenario, Arithmetic::Full, true, &[exercised, "right-bytes", "fair"]);
+        play(&scenario, Arithmetic::Full, Format::Compact, &[exercised, "right-bytes", "fair"]);
     }
 }

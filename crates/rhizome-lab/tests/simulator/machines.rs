@@ -5,7 +5,7 @@ use rhizome_lab::map::Map;
 use rhizome_lab::record::Record;
 use rhizome_lab::report::{self, Report};
 use rhizome_lab::sim::{self, Arithmetic, Settings};
-use rhizome_mesh::KernelCeiling;
+use rhizome_mesh::{Format, KernelCeiling};
 
 use crate::{assert_held, play, scenario};
 
@@ -49,19 +49,19 @@ fn a_run_on_shared_machines_is_the_same_on_any_number_of_threads() {
 fn a_slower_kernel_is_charged_more_and_sparse_pieces_less_with_payloads_or_without() {
     let small = scenario("nodes = 6\nblocks = 1\nwarmup_s = 6\nblock_sizes = [2000000]");
     let plan = small.resolve(Map::built_in()).unwrap();
-    let cpu_ms = |kernel, is_compact, arithmetic| {
+    let cpu_ms = |kernel, format, arithmetic| {
         let mut settings = Settings { kernel, ..Settings::default() };
-        settings.tuning.preview.format = is_compact;
+        settings.tuning.format = format;
         let run = sim::simulate(&plan, arithmetic, &settings).unwrap();
         check::judge(run.records).cpu_ms_per_block.unwrap().p50
     };
     let kernels = [KernelCeiling::Ifma, KernelCeiling::Avx2, KernelCeiling::Portable];
-    let [dense, compact] = [false, true]
-        .map(|is_compact| kernels.map(|kernel| cpu_ms(kernel, is_compact, Arithmetic::Hollow)));
+    let [dense, compact] =
+        Format::ALL.map(|format| kernels.map(|kernel| cpu_ms(kernel, format, Arithmetic::Hollow)));
     assert!(dense[0] < dense[1] && dense[1] < dense[2], "{dense:?}");
     assert!(compact[0] < compact[1] && compact[1] < compact[2], "{compact:?}");
     assert!(compact[2] < 0.9 * dense[2], "{compact:?} and {dense:?}");
-    assert_eq!(cpu_ms(KernelCeiling::Avx2, true, Arithmetic::Full), compact[1]);
+    assert_eq!(cpu_ms(KernelCeiling::Avx2, Format::Compact, Arithmetic::Full), compact[1]);
 }
 
 fn with_routes(text: &str) -> Report {

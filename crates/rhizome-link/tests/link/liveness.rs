@@ -14,10 +14,9 @@ fn loss_alone_never_ends_a_link() {
     assert_eq!(net.nodes[0].events, []);
 }
 
-/// A star whose links expect loss.
+/// A star whose links have measured their loss.
 fn expecting_loss(size: usize, rtt: Duration, loss: f64, seed: u64) -> Net {
     let mut net = Net::new(size, rtt, loss, seed);
-    net.nodes.iter_mut().for_each(|node| node.endpoint.set_expects_loss(true));
     (1..size).for_each(|node| net.dial(0, node));
     net.run(ms(30_000));
     assert!((1..size).all(|node| net.linked(0, node)));

@@ -15,7 +15,6 @@ mod answer;
 mod grapevine;
 mod heights;
 mod holdings;
-mod lot;
 mod panel;
 mod read;
 mod rosters;
@@ -38,7 +37,6 @@ use self::answer::Answer;
 use self::grapevine::{Forged, Grapevine};
 pub(crate) use self::holdings::Holdings;
 use self::holdings::Listing;
-use self::lot::Lot;
 pub(crate) use self::panel::Office;
 use self::panel::Panel;
 pub(crate) use self::read::Word;
@@ -49,9 +47,9 @@ use crate::table::{Position, Table};
 const POLL_EVERY: Duration = Duration::from_secs(2);
 /// Such a poll takes an answer of this age, so that jitter does not make a pin poll twice for it.
 const LEEWAY: Duration = Duration::from_millis(250);
-/// A node whose lot answers reads the witnesses only this often, or 3,000 nodes would keep each of those busy.
+/// A node that goes by vouchers reads the witnesses only this often, or 3,000 nodes would keep each of those busy.
 const READ_WITNESSES_EVERY: Duration = Duration::from_secs(30);
-/// The lot's word makes a node ready only for this long after such a read.
+/// An anchor from such a read dates vouchers for this long.
 const WITNESSES_STALE_AFTER: Duration = Duration::from_secs(40);
 /// For so long after it has begun, a read goes on for the [grapevine]'s anchors.
 const ANCHORING_LASTS: Duration = Duration::from_millis(1250);
@@ -68,10 +66,9 @@ pub(crate) struct Polls {
     asker: Asker,
     /// The witnesses, or this node's pins.
     witnesses: Read,
-    /// The witnesses or the lot before those. Their word is good until it is stale, so a handover makes no node unready.
+    /// The witnesses before those, or their vouchers. Their word is good until it is stale, so a handover makes no node unready.
     former: Option<Read>,
-    lot: Option<Lot>,
-    /// With `preview.quiet`, this takes the lot's place.
+    /// If the witnesses are drawn.
     grapevine: Option<Grapevine>,
     /// What the panels were chosen by: the epoch, whether this node is in office, and the run of terms.
     basis: (Digest, bool, usize),
@@ -96,7 +93,6 @@ impl Polls {
             asker: Asker::default(),
             witnesses: Read::new(now, Panel::of_pins(config, around)),
             former: None,
-            lot: None,
             grapevine: None,
             basis: Default::default(),
             offset,
@@ -119,29 +115,9 @@ impl Polls {
     ) {
         self.basis = basis(config, office, height);
         let panel = Panel::of(config, around, office, height);
-        let lot = Panel::lot(config, &panel, height);
-        if config.tuning.preview.quiet {
-            self.seat_grapevine(
-                now,
-                panel.is_drawn(config, height).then_some(&panel),
-                lot.is_some(),
-            );
-            return self.seat(now, panel);
-        }
-        let was_backed = self.is_lot_backed(now, self.resumed_at);
+        let drawn = panel.is_drawn(config, height).then_some(&panel);
+        self.seat_grapevine(now, drawn, drawn.is_some_and(|panel| panel.may_vouch(config, height)));
         self.seat(now, panel);
-        let witnesses = &self.witnesses.panel;
-        self.lot = match (self.lot.take(), lot) {
-            (Some(mut old), Some(members)) if old.is_of_epoch(witnesses) => {
-                old.set_panels(members, witnesses);
-                Some(old)
-            }
-            (old, members) => {
-                let old = old.filter(|_| was_backed);
-                self.retire(now, old.map(|lot| lot.members));
-                members.map(|members| Lot::new(now, members, &self.witnesses.panel, self.offset))
-            }
-        };
     }
 
     /// Keeps a grapevine for drawn `witnesses`.
@@ -154,11 +130,6 @@ impl Polls {
             grapevine.votes.set_panel(witnesses.clone());
             grapevine.stands_in = stands_in;
         }
-    }
-
-    /// Whether a lot or the grapevine spares the witnesses most of this node's polls.
-    fn has_stand_in(&self) -> bool {
-        self.lot.is_some() || self.vouchers().is_some()
     }
 
     /// The vouchers, if this node goes by those.
@@ -297,14 +268,14 @@ impl Polls {
     }
 
     fn deny(&mut self, now: Time, turn: Turn) {
-        let is_rationed = self.has_stand_in();
+        let is_rationed = self.vouchers().is_some();
         match &mut self.denial {
             Some((at, is_wanted)) if is_rationed && now - *at < DENY_EVERY => *is_wanted = true,
             _ => (self.denial, self.witnesses.wanted, self.turn) = (Some((now, false)), now, turn),
         }
     }
 
-    /// Whether the witnesses' answers should reach as far back as they can, and rest on no lot.
+    /// Whether the witnesses' answers should reach as far back as they can, and rest on no voucher.
     fn is_denying(&self, now: Time) -> bool {
         self.denial.is_some_and(|(at, _)| now - at < POLL_EVERY)
     }
@@ -323,21 +294,12 @@ impl Polls {
 
     fn recent_word(&self, now: Time, not_before: Time) -> Option<Word> {
         let since = not_before.max(now - STALE_AFTER);
-        self.reads(now, not_before).filter_map(|read| read.word_since(since, &self.asker)).max()
+        self.reads().filter_map(|read| read.word_since(since, &self.asker)).max()
     }
 
     /// The reads whose word can make this node ready.
-    fn reads(&self, now: Time, not_before: Time) -> impl Iterator<Item = &Read> {
-        let lot = self.lot.as_ref().filter(|_| self.is_lot_backed(now, not_before));
-        let stand_in = lot.map(|lot| &lot.members).or(self.vouchers());
-        std::iter::once(&self.witnesses).chain(&self.former).chain(stand_in)
-    }
-
-    /// Whether the witnesses for whom the lot stands have been read lately.
-    fn is_lot_backed(&self, now: Time, not_before: Time) -> bool {
-        self.witnesses
-            .word_since(not_before.max(now - WITNESSES_STALE_AFTER), &self.asker)
-            .is_some()
+    fn reads(&self) -> impl Iterator<Item = &Read> {
+        std::iter::once(&self.witnesses).chain(&self.former).chain(self.vouchers())
     }
 
     /// Whether a quorum have shown, in answer to polls that were sent after `since`, that they have had no block
@@ -405,11 +367,7 @@ impl Polls {
         if self.denial.is_some_and(|(_, is_wanted)| is_wanted) {
             self.begin_denial(now);
         }
-        let is_due = |read: &Read| now - read.wanted >= POLL_EVERY + LEEWAY;
-        if let Some(lot) = self.lot.as_mut().filter(|lot| is_due(&lot.members)) {
-            lot.want(now - LEEWAY);
-        }
-        if is_due(&self.witnesses) && !self.goes_by_its_stand_in(now) {
+        if now - self.witnesses.wanted >= POLL_EVERY + LEEWAY && !self.goes_by_vouchers(now) {
             (self.witnesses.wanted, self.turn) = (now - LEEWAY, OWN_TURN);
         }
         self.former.take_if(|former| now - former.ended_at > STALE_AFTER);
@@ -421,20 +379,16 @@ impl Polls {
         }
     }
 
-    /// Whether the lot or the grapevine vouches for this node, and the witnesses have been read lately.
-    fn goes_by_its_stand_in(&self, now: Time) -> bool {
+    /// Whether the grapevine vouches for this node, and the witnesses have been read lately.
+    fn goes_by_vouchers(&self, now: Time) -> bool {
         let since = self.resumed_at.max(now - READ_WITNESSES_EVERY);
-        let vouches = self.lot.as_ref().is_some_and(|lot| lot.vouches(now, &self.asker))
-            || self.grapevine.as_ref().is_some_and(|vine| vine.vouches(now, &self.asker));
+        let vouches = self.grapevine.as_ref().is_some_and(|vine| vine.vouches(now, &self.asker));
         vouches && self.witnesses.word_since(since, &self.asker).is_some()
     }
 
     /// Goes through the answers again, since this node may have got blocks.
     pub fn review(&mut self, now: Time, own: &Holdings<'_>) {
         self.witnesses.review(now, &self.asker, own);
-        if let Some(lot) = &mut self.lot {
-            lot.review(now, &self.asker, own);
-        }
         if let Some(grapevine) = &mut self.grapevine {
             grapevine.votes.review(now, &self.asker, own);
         }
@@ -449,9 +403,6 @@ impl Polls {
             Default::default()
         };
         let mut due = self.witnesses.poll_round(now, &self.asker.with_denial(is_for_denial));
-        if let Some(lot) = self.lot.as_mut().filter(|_| self.asker.is_settled) {
-            due.extend(lot.poll_round(now, &self.asker));
-        }
         if due.is_empty() && self.seeks_anchors(now) {
             due = self.witnesses.poll_rest(now, &self.asker);
         }
@@ -539,14 +490,6 @@ impl Polls {
                 grapevine.handle_clock(from, sent_at, clock);
             }
         }
-        if let Some(lot) = &mut self.lot {
-            for read in lot.reads_mut() {
-                read.handle_answer(now, (from, sent_at), answer, &self.asker, own);
-            }
-            if lot.is_lookout(from) {
-                lot.follow_lookouts(now, &self.asker);
-            }
-        }
     }
 
     /// Answers a poll. One that has hops gets no vote while this node is stale, and may make it poll in turn.
@@ -604,7 +547,7 @@ impl Polls {
             return now - as_of;
         }
         answer.is_firm = false;
-        let reads = self.reads(now, Time::ZERO).take(if is_for_denial { 1 } else { usize::MAX });
+        let reads = self.reads().take(if is_for_denial { 1 } else { usize::MAX });
         let timed = reads.filter_map(|read| Some((read.as_of(now, &self.asker)?, read)));
         let recent = timed.filter(|&(as_of, _)| now - as_of < STALE_AFTER);
         let Some((as_of, read)) = recent.min_by_key(|&(as_of, _)| now - as_of) else {
@@ -623,24 +566,17 @@ impl Polls {
             }
             return;
         }
-        let has_stand_in = self.goes_by_its_stand_in(now);
-        match self.lot.as_mut().filter(|_| has_stand_in) {
-            Some(lot) if lot.members.wanted < since => lot.want(now),
-            // Newer vouchers come by themselves.
-            None if has_stand_in => return,
-            None if self.witnesses.wanted < since => self.witnesses.wanted = now,
-            _ => return,
+        // Newer vouchers come by themselves.
+        if self.witnesses.wanted < since && !self.goes_by_vouchers(now) {
+            (self.witnesses.wanted, self.turn) = (now, turn);
         }
-        self.turn = turn;
     }
 
-    /// Reads the witnesses if these heights keep the lot from agreeing. Refused blocks never come, and the witnesses
-    /// must name them before the lot's word is stale.
-    pub fn bypass_lot(&mut self, now: Time, refused: &[Height]) {
+    /// Reads the witnesses if these heights keep the vouchers from agreeing. Refused blocks never come, and the witnesses
+    /// must name them before the vouchers are stale.
+    pub fn bypass_vouchers(&mut self, now: Time, refused: &[Height]) {
         let awaits = |read: &Read| !read.awaited(refused, Time::ZERO, &self.asker).is_empty();
-        if now - self.witnesses.wanted >= POLL_EVERY
-            && self.lot.iter().flat_map(Lot::reads).chain(self.vouchers()).any(awaits)
-        {
+        if now - self.witnesses.wanted >= POLL_EVERY && self.vouchers().is_some_and(awaits) {
             self.renew(now);
         }
     }
@@ -682,8 +618,7 @@ impl Polls {
 
     fn newest_of(&self, fewest: usize, position: &Position) -> Height {
         let near = position.end_of_near_terms();
-        let stand_in = self.lot.as_ref().map(|lot| &lot.members).or(self.vouchers());
-        let reads = std::iter::once(&self.witnesses).chain(stand_in);
+        let reads = std::iter::once(&self.witnesses).chain(self.vouchers());
         reads.map(|read| read.newest(fewest, near, &self.asker)).max().unwrap_or(Height::ZERO)
     }
 }

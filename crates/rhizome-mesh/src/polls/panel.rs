@@ -36,8 +36,6 @@ pub(super) enum Kind {
     Epoch(Digest),
     /// Over half of the weight must agree. The node follows no epochs, and its roster or its pins give the members.
     Filed,
-    /// Five eighths of a secret lot must agree, which spares the witnesses of a large network most polls.
-    Lot,
     /// The node sends nothing except on its links, so its pins poll for it. Half of them must agree. If they are
     /// of its own standing they may depend on it in turn, so one must do.
     Pins { are_peers: bool },
@@ -91,36 +89,20 @@ impl Panel {
         }
     }
 
-    /// The secret lot that a node polls between its reads of the witnesses, if those are drawn and it is none of them.
-    /// The lot goes by the roster's stakes, so it stands only for the witnesses that the roster wishes for.
-    pub fn lot(config: &Config, witnesses: &Panel, height: Height) -> Option<Panel> {
-        if witnesses.is_second_hand() || witnesses.set.contains(&witnesses.me) {
-            return None;
-        }
-        let lot = config.roster.secret_lot(&config.identity, height.0)?;
-        (config.roster.wish(height.0) == witnesses.set).then(|| Panel::new(Kind::Lot, lot, config))
+    /// Whether these are the witnesses that the roster wishes for, and this node is none of them. If they are
+    /// [drawn](Self::is_drawn), their vouchers may then stand in for most of its polls.
+    pub fn may_vouch(&self, config: &Config, height: Height) -> bool {
+        !self.set.contains(&self.me) && config.roster.wish(height.0) == self.set
     }
 
     /// Whether this node polls the witnesses itself, and the roster has too many members for all to be those.
     pub fn is_drawn(&self, config: &Config, height: Height) -> bool {
-        !self.is_second_hand() && config.roster.secret_lot(&config.identity, height.0).is_some()
+        !self.is_second_hand() && config.roster.draws_seats(height.0)
     }
 
     /// Whether this node has a vote with this post.
     pub fn seats_me(&self, post: &Post) -> bool {
         self.has_vote && self.admits(post)
-    }
-
-    /// Some of the other members, each with one vote for each time that it is named.
-    pub fn of_seats(&self, seats: &[PublicKey]) -> Panel {
-        let members = self.members.iter().filter(|(_, key)| seats.contains(key)).copied().collect();
-        Panel {
-            set: seats.iter().map(|&key| (key, 1)).collect(),
-            members,
-            has_vote: false,
-            writers: Vec::new(),
-            ..*self
-        }
     }
 
     /// The pins that are nearest to the public members, while half of those are linked, and otherwise all that
@@ -182,7 +164,7 @@ impl Panel {
     pub fn admits(&self, post: &Post) -> bool {
         match self.kind {
             Kind::Epoch(epoch) => post.epoch == epoch && post.is_in_office(),
-            Kind::Filed | Kind::Lot | Kind::Pins { .. } => true,
+            Kind::Filed | Kind::Pins { .. } => true,
         }
     }
 
@@ -191,7 +173,6 @@ impl Panel {
         let set = &self.set;
         match self.kind {
             Kind::Epoch(_) | Kind::Filed => set.is_most(self.with_me(votes, abstains)),
-            Kind::Lot => set.is_most_of_lot(votes),
             Kind::Pins { are_peers } => set.weight(votes) > 0 && (are_peers || set.is_half(votes)),
         }
     }
@@ -234,7 +215,7 @@ impl Panel {
                 Kind::Epoch(_) | Kind::Filed => {
                     others.is_half(votes) && self.set.is_most(|key| *key == self.me || votes(key))
                 }
-                Kind::Lot | Kind::Pins { .. } => self.is_enough(votes, false),
+                Kind::Pins { .. } => self.is_enough(votes, false),
             }
     }
 
@@ -251,7 +232,7 @@ impl Panel {
             Kind::Pins { are_peers: false } => {
                 WitnessSet::of_equals(self.members.iter().map(|&(_, key)| key)).is_most(votes)
             }
-            Kind::Lot | Kind::Pins { are_peers: true } => true,
+            Kind::Pins { are_peers: true } => true,
         }
     }
 

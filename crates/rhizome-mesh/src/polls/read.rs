@@ -158,7 +158,6 @@ impl Read {
         // word, or a network could never restart as a whole.
         let has_caught_up = match self.panel.kind {
             Kind::Epoch(_) | Kind::Filed => answer.is_settled || !asker.is_settled,
-            Kind::Lot => answer.is_settled,
             Kind::Pins { .. } => true,
         };
         let is_vote = has_caught_up && self.panel.admits(&answer.post);
@@ -238,12 +237,6 @@ impl Read {
     pub fn has_heard(&self, member: &PublicKey, since: Time) -> bool {
         let latest = self.voters.get(member).and_then(|voter| voter.latest.as_ref());
         latest.is_some_and(|answer| answer.asked_at >= since)
-    }
-
-    /// When a member was last asked and gave its vote, unless it has abstained since.
-    pub fn voted_at(&self, member: &PublicKey) -> Option<Time> {
-        let latest = self.voters.get(member)?.latest.as_ref()?;
-        latest.is_vote.then_some(latest.asked_at)
     }
 
     /// Whether these voters are enough for this node.

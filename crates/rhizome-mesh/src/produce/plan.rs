@@ -41,7 +41,7 @@ pub(super) fn width(
     config: &Config,
     around: &Neighbourhood,
 ) -> usize {
-    let (format, roster) = (config.format(), &config.roster);
+    let (format, roster) = (config.tuning.format, &config.roster);
     if format == Format::Dense {
         return roster.width();
     }

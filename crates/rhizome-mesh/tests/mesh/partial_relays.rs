@@ -18,13 +18,13 @@ const SINK: usize = 4;
 /// How many pieces of a generation of 32 ever reach one of the three relays.
 const RATION: usize = 14;
 
-fn start(is_compact: bool) -> Result<Vec<Mesh<Ristretto>>, Box<dyn std::error::Error>> {
+fn start(format: Format) -> Result<Vec<Mesh<Ristretto>>, Box<dyn std::error::Error>> {
     let mut members = vec![Member::producer(&identity(PRODUCER), address(PRODUCER), 1500)?];
     members.extend((1..=SINK).map(|node| Member::relay(&identity(node), address(node))));
     let roster = Arc::new(Roster::new("test", 1500, 1 << 20, Schedule::Any, members)?);
     let meshes = (0..=SINK).zip(100..).map(|(node, seed)| {
         let mut config = config(node, &roster);
-        config.tuning.preview.format = is_compact;
+        config.tuning.format = format;
         Mesh::new(Time::ZERO, config, Recovered::default(), [seed; 32])
     });
     Ok(meshes.collect::<Result<_, _>>()?)
@@ -37,19 +37,19 @@ fn is_pair(piece: &[u8]) -> bool {
 
 #[test]
 fn a_node_decodes_a_block_only_from_relays_that_never_held_full_rank() {
-    assert_decoded_from_partial_relays(false, 1323);
+    assert_decoded_from_partial_relays(Format::Dense, 1323);
 }
 
 #[test]
 fn so_it_does_in_the_compact_format() {
-    assert_decoded_from_partial_relays(true, 1417);
+    assert_decoded_from_partial_relays(Format::Compact, 1417);
 }
 
-fn assert_decoded_from_partial_relays(is_compact: bool, piece_bytes: usize) {
+fn assert_decoded_from_partial_relays(format: Format, piece_bytes: usize) {
     let mut rng = SmallRng::seed_from_u64(7);
     let mut block = vec![0; 3 * 32 * piece_bytes];
     rng.fill_bytes(&mut block);
-    let mut meshes = start(is_compact).unwrap();
+    let mut meshes = start(format).unwrap();
     let mut rations = BTreeMap::<(usize, u16), usize>::new();
     let mut delivered = BTreeMap::new();
 
@@ -94,7 +94,8 @@ fn assert_decoded_from_partial_relays(is_compact: bool, piece_bytes: usize) {
             if let (Ok(Frame::Piece(head, piece)), true) = (Frame::parse(&payload), to != SINK) {
                 let had = rations.entry((to, head.generation)).or_default();
                 // The pairs of three short rings would leave some source piece out altogether.
-                let is_spare_pair = is_compact && *had >= RATION / 2 && is_pair(piece);
+                let is_spare_pair =
+                    format == Format::Compact && *had >= RATION / 2 && is_pair(piece);
                 if from != PRODUCER || *had == RATION || is_spare_pair {
                     continue;
                 }

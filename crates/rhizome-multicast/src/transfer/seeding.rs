@@ -247,8 +247,6 @@ impl Seeding {
     /// Returns whether there is more to send.
     pub fn review<B: Backend>(&mut self, view: &View<'_, B>) -> bool {
         let (usual_rtt_ms, usual_wait_ms) = (usual_rtt_ms(view), self.usual_wait_ms(view));
-        let is_any_behind = view.peers.peers().iter().any(|slot| !view.peers.has_enough(slot));
-        let may_finish = is_any_behind || view.tuning.preview.thrift;
         for (slot, neighbour) in view.neighbours.iter() {
             let links_ms = usual_rtt_ms + in_ms(neighbour.link.rtt + view.slowdown());
             let relays = self.passed_on_share(view, slot) > 0.0
@@ -267,8 +265,7 @@ impl Seeding {
             // Only another neighbour can show that a generation has got on.
             let is_stuck = stuck >= 2 && view.neighbours.len() > 1;
             // One that has the block has nothing more to report.
-            let is_finished =
-                may_finish && view.peers.has_answered(slot) && view.peers.has_enough(slot);
+            let is_finished = view.peers.has_answered(slot) && view.peers.has_enough(slot);
             self.failing.set(slot, is_stuck || (view.is_out(slot) && !is_finished));
             self.limit_ms[slot] = limit;
             self.trusted_ms[slot] =

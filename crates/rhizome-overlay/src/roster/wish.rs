@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use rhizome_link::PeerId;
 
 use super::{Member, Roster, Standing, WitnessSet};
-use crate::identity::Identity;
 use crate::names::PublicKey;
 
 impl Roster {
@@ -25,7 +24,10 @@ impl Roster {
         if candidates.len() <= WitnessSet::SEATS {
             return candidates.iter().map(|member| (member.key, member.stake)).collect();
         }
-        draw(&self.network_id(), candidates.into_iter())
+        let seed = self.network_id();
+        WitnessSet::draw(
+            candidates.into_iter().map(|member| (member.key, member.stake, lot(&seed, member))),
+        )
     }
 
     /// Whether the [wish](Self::wish) at a height is the producers' list of `witnesses`.
@@ -34,13 +36,9 @@ impl Roster {
         self.public_members().any(|member| member.stake > 0 && listed.contains(&member.key))
     }
 
-    /// If the [wish](Self::wish) is a lot: another of the same members, which only the node with this identity can
-    /// work out. Nobody can make a key that wins a seat there.
-    pub fn secret_lot(&self, identity: &Identity, height: u64) -> Option<WitnessSet> {
-        let candidates =
-            Some(self.candidates(height)).filter(|all| all.len() > WitnessSet::SEATS)?;
-        let others = candidates.into_iter().filter(|member| member.key != identity.key());
-        Some(draw(&identity.witness_seed(), others))
+    /// Whether the [wish](Self::wish) at a height is a lot, since the candidates outnumber the seats.
+    pub fn draws_seats(&self, height: u64) -> bool {
+        self.candidates(height).len() > WitnessSet::SEATS
     }
 
     /// The members of whom 0.3.0 had half store a block around this height, whatever their stakes and terms.
@@ -112,10 +110,6 @@ impl Roster {
         // Without the producers, the witnesses stay the same when those change their keys.
         common(false).or_else(|| common(true)).filter(|listed| listed.len() <= WitnessSet::SEATS)
     }
-}
-
-fn draw<'a>(seed: &[u8; 32], members: impl Iterator<Item = &'a Member>) -> WitnessSet {
-    WitnessSet::draw(members.map(|member| (member.key, member.stake, lot(seed, member))))
 }
 
 fn lot(seed: &[u8; 32], member: &Member) -> u32 {

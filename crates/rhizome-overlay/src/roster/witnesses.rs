@@ -153,12 +153,6 @@ impl WitnessSet {
             || !self.is_third(|key| !excused(key) && !votes(key))
     }
 
-    /// Whether these voters have five eighths of a secret lot. With a bare majority, both halves of an even split
-    /// would pass.
-    pub fn is_most_of_lot(&self, votes: impl Fn(&PublicKey) -> bool) -> bool {
-        self.weight(votes) * 8 >= self.total * 5
-    }
-
     /// Whether these voters have half of the weight or more, and so meet every [majority](Self::is_most).
     pub fn is_half(&self, votes: impl Fn(&PublicKey) -> bool) -> bool {
         self.weight(votes) * 2 >= self.total

@@ -64,8 +64,6 @@ pub struct World {
     pub nodes: Vec<Node>,
     pub roster: Arc<Roster>,
     pub tuning: OverlayTuning,
-    /// Follows `RHIZOME_PREVIEW` at first.
-    pub is_quiet: bool,
     pub datagrams: u64,
     loss: f64,
     /// An empty datagram is a wake-up.
@@ -119,11 +117,8 @@ impl World {
         let members = nodes.iter().enumerate().map(member).collect();
         let roster = Roster::new("test", 1500, 1 << 20, Schedule::Any, members);
         let roster = Arc::new(roster.expect("a valid roster"));
-        let is_quiet = true
-            || std::env::var("RHIZOME_PREVIEW")
-                .is_ok_and(|names| names.contains("quiet") || names == "all");
         let (tuning, queue) = (OverlayTuning::default(), BinaryHeap::new());
-        World { now: Time::ZERO, nodes, roster, tuning, is_quiet, datagrams: 0, loss, queue, rng }
+        World { now: Time::ZERO, nodes, roster, tuning, datagrams: 0, loss, queue, rng }
     }
 
     /// Gives each node a stake. Those that run honestly reload.
@@ -143,8 +138,7 @@ impl World {
         let (identity, roster) = (&self.nodes[node].identity, self.roster.clone());
         let overlay =
             Overlay::new(self.now, identity, id(node), roster, remembered, self.rng.random());
-        self.nodes[node].program =
-            Program::Honest(Box::new(overlay.with_tuning(self.tuning).with_quiet(self.is_quiet)));
+        self.nodes[node].program = Program::Honest(Box::new(overlay.with_tuning(self.tuning)));
         self.flush(node);
     }
 

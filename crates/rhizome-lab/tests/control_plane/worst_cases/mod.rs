@@ -3,10 +3,10 @@
 mod cancelled_losers;
 mod canvasses;
 mod coming_heights;
+mod drawn_seats;
 mod fetched_rivals;
 mod guard;
 mod handover;
-mod lookouts;
 mod pruned_skips;
 mod races;
 

@@ -155,7 +155,7 @@ impl Net {
             ..config(node, &self.roster)
         };
         if let Some(format) = self.setup.format {
-            config.tuning.preview.format = format == Format::Compact;
+            config.tuning.format = format;
         }
         let mut mesh = Mesh::new(now, config, recovered, self.rng.random()).unwrap();
         mesh.set_position(now, Height(1));

@@ -125,8 +125,7 @@ impl<B: Backend> Lateness<'_, B> {
     /// thin bursts and may take several repairs, which a second sender would only duplicate.
     fn is_under_repair(&self) -> bool {
         let &Lateness { view, generation, request, sender, .. } = self;
-        view.tuning.preview.thrift
-            && sender.served > sender.stalls
+        sender.served > sender.stalls
             && view.block.generation(generation).is_half_full()
             && view.can_wait(generation, request.sender)
             && !view.is_out(request.sender)

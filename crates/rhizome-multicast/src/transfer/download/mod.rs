@@ -366,7 +366,7 @@ impl Download {
         } else if !review.is_second_turn && !view.is_live() {
             self.take_windows(view, &mut review.windows);
         }
-        if view.tuning.preview.thrift && view.now - self.forecast_at >= decline::PERIOD {
+        if view.now - self.forecast_at >= decline::PERIOD {
             self.review_declines(view);
         }
         // Catch-up requests no parity: it only saves time, and peers do not store it.

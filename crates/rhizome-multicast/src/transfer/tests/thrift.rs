@@ -34,7 +34,6 @@ impl Node {
         let mut fields = header(1, BLOCK_LEN).fields().clone();
         change(&mut fields);
         let mut node = Node::with_header(ME, fields.sign::<Ristretto>(&identity(PRODUCER)));
-        node.around.tuning.preview.thrift = true;
         node.transfer.go_live(node.now(), node.now(), true, &node.around);
         node
     }
@@ -140,9 +139,8 @@ fn a_repair_is_awaited_in_place_of_parity_but_not_for_long() {
 
 #[test]
 fn a_parent_is_not_blamed_for_keeping_back_what_was_declined() {
-    let is_struck = |thrift| {
-        let mut node = Node::thrifty(PARITY);
-        node.around.tuning.preview.thrift = thrift;
+    let is_struck = |released| {
+        let mut node = Node::thrifty(released);
         let arrives = |generation| match generation {
             LAST_SOURCE | FIRST_PARITY.. => 9999,
             _ => one_far_stripe(generation),
@@ -152,7 +150,8 @@ fn a_parent_is_not_blamed_for_keeping_back_what_was_declined() {
         node.play(on_time(56) + 150, arrives);
         node.has_observed(Observation::Withheld)
     };
-    assert_eq!([false, true].map(is_struck), [true, false]);
+    // Without parity, no source can be declined.
+    assert_eq!([0, PARITY].map(is_struck), [true, false]);
 }
 
 #[test]

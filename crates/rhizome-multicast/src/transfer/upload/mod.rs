@@ -641,7 +641,7 @@ fn redundancy<B: Backend>(
 ) -> Redundancy {
     let loss = neighbour.likely_loss();
     let Some(age) = view.age() else { return Redundancy::unhurried(loss) };
-    if view.tuning.preview.thrift && redundancy::has_leisure(view, generation, slot) {
+    if redundancy::has_leisure(view, generation, slot) {
         return Redundancy::thin(loss);
     }
     let pace_ms = in_ms(view.seeding_time(1));

@@ -1,4 +1,4 @@
-//! Nodes that go by a lot and a few seats. The seats are public, so a cut can aim at them.
+//! Nodes that go by the vouchers of drawn witnesses. The seats are public, so a cut can aim at them.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -68,7 +68,7 @@ impl Meddler for Requests {
     }
 }
 
-/// A lot and its lookouts have about 25 of the 64 witnesses. No regular read of all is due in this time.
+/// No regular read of all is due in this time.
 #[test]
 fn loss_does_not_make_nodes_read_all_the_witnesses() {
     let (mut net, seated, plain) = with_drawn_seats();
@@ -100,10 +100,8 @@ fn ready_outside_a_quorum(net: &mut Net, seated: &[usize], plain: &[usize]) -> u
     plain.iter().filter(|&&node| net.nodes[node].side == 0 && net.is_ready(node)).count()
 }
 
-/// Open: see `journal/bugs/b19-ready-outlasts-a-cut.md`. The cut is aimed, and by chance it hits one node in 2,800.
 #[test]
-#[should_panic(expected = "ready without the block")]
-fn a_node_that_is_cut_off_together_with_its_lookouts_is_not_ready_after_5_s() {
+fn a_node_that_is_cut_off_together_with_the_seats_that_it_polls_is_not_ready_after_5_s() {
     let (mut net, mut seated, plain) = with_drawn_seats();
     let requests = Rc::new(RefCell::new(Requests::default()));
     net.meddler = Some(Rc::<RefCell<Requests>>::clone(&requests));
@@ -116,7 +114,7 @@ fn a_node_that_is_cut_off_together_with_its_lookouts_is_not_ready_after_5_s() {
 }
 
 #[test]
-fn an_outage_that_is_over_does_not_choose_the_lookouts() {
+fn an_outage_that_is_over_leaves_no_node_easier_to_mislead() {
     let (mut net, seated, plain) = with_drawn_seats();
     for (side, ms) in [(1, 20_000), (0, 40_000)] {
         seated[..30].iter().for_each(|&node| net.nodes[node].side = side);

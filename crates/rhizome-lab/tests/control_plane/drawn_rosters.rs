@@ -1,4 +1,4 @@
-//! The secret lot that stands in for drawn witnesses between a node's reads of those.
+//! Nodes without a seat among drawn witnesses, while rosters and witnesses change.
 
 use rhizome_mesh::{Member, Roster, Schedule};
 
@@ -13,7 +13,7 @@ fn staked(is_heavy: impl Fn(usize) -> bool) -> Roster {
 }
 
 #[test]
-fn a_lot_from_a_roster_that_is_not_in_office_makes_no_node_ready() {
+fn seats_from_a_roster_that_is_not_in_office_make_no_node_ready() {
     let mut net = Net::new(COUNT, staked(|node| node < 20));
     net.start_all();
     let seats = net.mesh(0).witnesses().clone();
@@ -30,9 +30,9 @@ fn a_lot_from_a_roster_that_is_not_in_office_makes_no_node_ready() {
     assert!(!net.run_until(10_000, |net| net.is_ready(plain)), "it is ready without the block");
 }
 
-/// Only the old and the new witnesses load the roster. Most of each lot are neither, and still name the old epoch.
+/// Only the old and the new witnesses load the roster. Most nodes are neither, and still name the old epoch.
 #[test]
-fn a_lot_that_has_not_heard_of_a_handover_makes_no_node_ready() {
+fn no_node_that_has_not_heard_of_a_handover_is_ready_without_the_heirs_block() {
     let (count, mut all) = (200, members(200, 1));
     let mut net = Net::new(count, roster(all.clone(), Schedule::Any));
     net.start_all();
