@@ -32,6 +32,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Datagrams](datagrams.md) | current | |
 | [Thrift](thrift.md) | current | |
 | [Sparse pieces, patient leaves and the compact format](sparse-pieces.md) | current | |
+| [Marks in place of heights](height-marks.md) | current | |
 | [What cheap leaves can gain at most](cheap-leaves.md) | current | |
 | [What crowded machines waste](crowded-waste.md) | current | |
 | [Repair](repair.md) | partly superseded | [one rule for a timeout](timeouts.md), [asking for what is lacking](lacking.md), [twelve peers](twelve-peers.md) |

@@ -45,7 +45,7 @@ On 24 real machines, the format alone gave a p50 of 1,096 and 1,035 ms, against 
 ## What it costs, and what is left
 
 - **A narrow path.** Where one link's MTU is under the roster's, every piece is fragmented, since none is small. In the mesh's harness at 30 % loss, such a node received 1.32 to 1.36 blocks for 1.16, and took 222 to 245 ms for 221.
-- **The short head holds heights below 2²⁰.** Above that a piece has 44 elements. Two bytes less in the link's header would give the height 36 bits, and should come when the switch goes.
+- The short head first held only heights below 2²⁰. [It now serves any](height-marks.md).
 - **Partial rings from three senders may not span a generation,** where as many dense mixtures would. Requests are therefore answered with denser combinations.
 - **A producer's entry has 45 generators.** An older entry works, with pieces of 42.
 

@@ -10,6 +10,6 @@ And `Lot::follow_lookouts` moves the lot's word back to before the poll that a l
 
 **Fix.** The lot's word moves only to a time at which nine of ten lookouts have voted, and never back. If they have not within a second, the node reads all witnesses.
 
-**Test.** Both of `crates/rhizome-lab/tests/control_plane/worst_cases/lookouts.rs`.
+**Test.** Both of `crates/rhizome-lab/tests/control_plane/worst_cases/drawn_seats.rs`.
 
 **Cost.** More polls, above all while many witnesses are down. By calculation, one node in 2,800 still has all its lookouts outside such a cut.

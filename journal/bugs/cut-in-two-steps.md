@@ -9,6 +9,6 @@ And after 30 of the 64 seats had been cut off for 20 s, a cut around 43 left fiv
 
 **Fix.** A node asks until nine of ten lookouts have voted, and replaces none.
 
-**Test.** `loss_does_not_make_nodes_*`, `an_outage_that_is_over_*` and `a_cut_that_grows_in_two_steps_*` in `crates/rhizome-lab/tests/control_plane/worst_cases/lookouts.rs`.
+**Test.** `loss_does_not_make_nodes_*`, `an_outage_that_is_over_*` and `a_cut_that_grows_in_two_steps_*` in `crates/rhizome-lab/tests/control_plane/worst_cases/drawn_seats.rs`.
 
 **Cost.** By calculation, while a tenth of the seats are down, a quarter of the nodes read all the witnesses in every round.

@@ -8,6 +8,6 @@
 
 **Fix.** A node has a lot only while its roster wishes for the witnesses that it reads.
 
-**Test.** `crates/rhizome-lab/tests/control_plane/lots.rs`.
+**Test.** `crates/rhizome-lab/tests/control_plane/drawn_rosters.rs`.
 
 **Cost.** From a reload until the handover, a node reads the witnesses every 2 s in place of every 30 s. That load was not measured in a large network.

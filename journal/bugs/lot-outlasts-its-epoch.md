@@ -9,6 +9,6 @@ A 404 by height was never wrong, since it rests on no lot. One by hash needs onl
 
 **Fix.** Each round of the lot also polls seven of the witnesses' seats, the [lookouts](../lookouts.md). Only a read of the same epoch backs a lot.
 
-**Test.** `a_lot_that_has_not_heard_of_a_handover_*` in `crates/rhizome-lab/tests/control_plane/lots.rs`.
+**Test.** `no_node_that_has_not_heard_of_a_handover_*` in `crates/rhizome-lab/tests/control_plane/drawn_rosters.rs`.
 
 **Cost.** By calculation, 11 % more polls from each such node. Among 3,000 members a witness answers about 260 a second, for 100.

@@ -22,7 +22,7 @@ Both showed in simulation.
   An excuse that lapses when such a member lists the height would not do: the next majority need not include that member, and it may list the height between its answer and the survey's end.
   A pin also lists heights at which only others have blocks, so its votes look the same once it has the winner. Its answer therefore excuses only earlier votes.
 - **A cancel made a far node that goes by its lot unready.** It turned to the witnesses only when its word was 4 s old, and then needed a poll and a survey. It now reads them as soon as a refused block keeps the lot from agreeing.
-  The test is `worst_cases::lookouts::a_cancel_makes_no_far_node_unready`, with round trips of 510 ms.
+  The test is `worst_cases::drawn_seats::a_cancel_makes_no_far_node_unready`, with round trips of 510 ms.
 
 ## What the second fix missed
 

@@ -8,8 +8,8 @@ use rhizome_codec::{Format, Geometry, Share, make_parity};
 use rhizome_mesh::backend::Signatures;
 use rhizome_mesh::wire::{
     Advert, Advertised, Backlist, Bulletin, BulletinRequest, Bundle, Canvass, EPOCH_PAGE, Feedback,
-    Flood, Frame, Inventory, Name, Names, NamesRequest, Phase, PieceHead, Poll, PollAnswer, Post,
-    Query, RankReport, STRIPES, Tallies, Tally, Voucher, Vouchers,
+    Flood, Frame, Inventory, Mark, Name, Names, NamesRequest, Phase, PieceHead, Poll, PollAnswer,
+    Post, Query, RankReport, STRIPES, Tallies, Tally, Voucher, Vouchers,
 };
 use rhizome_mesh::{Header, Height, Identity, Manifest, Ristretto, SignedHeader};
 
@@ -133,14 +133,18 @@ fn a_pieces_head_is_short_whenever_its_fields_allow() {
     };
     for (head, len) in [
         (most, 11),
-        (PieceHead { height: Height(1 << 20), ..most }, 14),
-        (PieceHead { height: Height(u64::MAX), ..most }, 19),
+        (PieceHead { height: Height(1 << 20), ..most }, 11),
+        (PieceHead { height: Height(u64::MAX), ..most }, 11),
+        (PieceHead { height: Height(1 << 20), left: 64, ..most }, 14),
+        (PieceHead { height: Height(u64::MAX), left: 64, ..most }, 19),
         (PieceHead { generation: 4096, ..usual }, 12),
         (PieceHead { left: 64, ..usual }, 12),
     ] {
         let frame = Frame::Piece(head, &[0xee]).to_vec();
         assert_eq!((head.encoded_len(), frame.len()), (len, len + 1));
-        let read = PieceHead { is_short: len == 11, ..head };
+        let lowest = Mark::of(head.height).first_from(Height::ZERO).unwrap();
+        let height = if len == 11 { lowest } else { head.height };
+        let read = PieceHead { is_short: len == 11, height, ..head };
         assert_eq!(Frame::parse(&frame), Ok(Frame::Piece(read, &[0xee])));
         assert!(!Bundle::default().push(&frame));
     }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use rhizome_link::Time;
 use rhizome_wire::names::{BlockName, Height};
-use rhizome_wire::wire::Tag;
+use rhizome_wire::wire::{PieceHead, Tag};
 
 use crate::backend::Backend;
 use crate::job::BlockId;
@@ -75,6 +75,14 @@ impl<B: Backend> Transfers<B> {
     pub fn at(&self, height: Height) -> impl Iterator<Item = &Transfer<B>> + Clone {
         let ids = BlockId { height, attempt: 0 }..=BlockId { height, attempt: u32::MAX };
         self.open.range(ids).map(|(_, transfer)| transfer.as_ref())
+    }
+
+    /// The attempts at the heights that a piece may be at, lowest first.
+    pub fn for_piece(&self, head: PieceHead) -> impl Iterator<Item = &Transfer<B>> + Clone {
+        let open_from = |height| {
+            self.open.range(BlockId { height, attempt: 0 }..).next().map(|(id, _)| id.height)
+        };
+        head.heights_among(open_from).flat_map(|height| self.at(height))
     }
 
     /// The attempts at a block, which its producer may have signed under several headers.

@@ -31,8 +31,9 @@ pub(super) struct Exchange {
 
 impl Exchange {
     fn of<B: LabBackend>(mesh: &mut Mesh<B>, peer: PeerId, head: PieceHead) -> Exchange {
-        let hash = mesh.block_of(peer, head).map(|name| Hash(name.hash.0));
-        Exchange { height: head.height.0, hash, peer: peer.0 }
+        let name = mesh.block_of(peer, head);
+        let height = name.map_or_else(|| mesh.height_of(head), |name| name.height);
+        Exchange { height: height.0, hash: name.map(|name| Hash(name.hash.0)), peer: peer.0 }
     }
 }
 

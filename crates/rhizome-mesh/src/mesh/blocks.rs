@@ -15,7 +15,7 @@ use rhizome_multicast::time::{LIVE_FOR, Timer};
 use rhizome_multicast::transfer::{Stage, Transfer};
 use rhizome_wire::header::{SignedHeader, UnknownFormat};
 use rhizome_wire::names::{BlockName, Height};
-use rhizome_wire::wire::{Feedback, Frame, PieceHead};
+use rhizome_wire::wire::{Feedback, Frame, Mark, PieceHead};
 
 use super::Mesh;
 use crate::answers;
@@ -170,6 +170,13 @@ impl<B: Backend> Mesh<B> {
         frame: &Frame<'_>,
         payload: &[u8],
     ) {
+        let placed;
+        let frame = if let Frame::Piece(head, piece) = *frame {
+            placed = Frame::Piece(PieceHead { height: self.height_of(head), ..head }, piece);
+            &placed
+        } else {
+            frame
+        };
         let table = &self.table;
         let fate =
             self.multicast.handle_data(now, from, (frame, payload), |height| table.listing(height));
@@ -458,8 +465,23 @@ impl<B: Backend> Mesh<B> {
         self.table.newest_first().find(|entry| entry.is_owned()).map(|entry| entry.height())
     }
 
+    /// The likeliest height of a piece whose head may have only a mark: the highest that is open, or else listed, or else
+    /// one near the newest. Among open heights that share a mark, the piece's binding has the last word.
+    pub fn height_of(&self, head: PieceHead) -> Height {
+        if !head.is_short {
+            return head.height;
+        }
+        let listed_from = |from| self.table.within(from..=Height::MAX).next().map(|it| it.height());
+        let open = self.multicast.transfers.for_piece(head).last();
+        open.map(|transfer| transfer.block().id().height)
+            .or_else(|| head.heights_among(listed_from).last())
+            .unwrap_or_else(|| {
+                Mark::of(head.height).near(self.table.newest().unwrap_or(self.table.floor()))
+            })
+    }
+
     /// The block that a piece on the link with this neighbour belongs to, if it is in memory. A piece
-    /// names only its height, which two blocks may share.
+    /// names only its height or that height's mark, which two blocks may share.
     pub fn block_of(&mut self, peer: PeerId, head: PieceHead) -> Option<BlockName> {
         let slot = self.multicast.around.neighbours.slot_of(peer)?;
         Some(self.multicast.intake.route(slot, head, &self.multicast.transfers)?.header().name())

@@ -31,23 +31,18 @@ const LONGEST_INTERVAL: Duration = Duration::from_secs(2);
 /// The factor by which manifests, repairs and feedback lengthen the time that pieces take.
 const PACE_OVERHEAD: f32 = 1.08;
 
-/// The field elements in a piece of this node's block at `height`. A stream keeps the width at which it has `begun`.
+/// The field elements in a piece of this node's block. A stream keeps the width at which it has `begun`.
 ///
 /// A piece that outgrows a path is fragmented there, which doubles its datagrams. So it is only as wide as fits each
 /// of this node's own paths, which stand for the network's. No neighbour can push it below the roster's least.
-pub(super) fn width(
-    height: Height,
-    begun: Option<usize>,
-    config: &Config,
-    around: &Neighbourhood,
-) -> usize {
+pub(super) fn width(begun: Option<usize>, config: &Config, around: &Neighbourhood) -> usize {
     let (format, roster) = (config.tuning.format, &config.roster);
     if format == Format::Dense {
         return roster.width();
     }
     let paths = around.neighbours.iter().map(|(_, neighbour)| neighbour.link.path);
     let narrowest = paths.map(|path| path.mtu - ip_overhead(path.address)).min().unwrap_or(0);
-    let head = PieceHead::new(format, height, 0, Binding::default()).encoded_len();
+    let head = PieceHead::new(format, Height::ZERO, 0, Binding::default()).encoded_len();
     let fitting = format.width_for(narrowest.saturating_sub(BULK_OVERHEAD + head));
     let generators = roster.member(around.me).generators.len() / POINT_BYTES;
     begun.unwrap_or(fitting).min(generators).max(roster.width())

@@ -37,10 +37,11 @@ fn compact_pieces_fill_each_mtu_and_need_no_fragments() {
 }
 
 #[test]
-fn a_height_that_needs_the_long_head_gets_narrower_pieces() {
+fn pieces_are_as_wide_at_any_height() {
     let net = &mut Net::with(COMPACT);
-    assert_eq!(spread(net, PRODUCER, (1 << 20) - 1).width(), 45);
-    assert_eq!(spread(net, PRODUCER, 1 << 20).width(), 44);
+    for height in [(1 << 20) - 1, 1 << 20, (1 << 20) + 1, (1 << 32) - 1, 1 << 32, 1 << 62] {
+        assert_eq!(spread(net, PRODUCER, height).width(), 45, "{height}");
+    }
     assert_eq!(fragments(net), 0);
 }
 

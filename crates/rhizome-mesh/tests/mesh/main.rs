@@ -3,6 +3,7 @@
 
 mod beat;
 mod formats;
+mod marks;
 mod partial_relays;
 mod replies;
 mod spares;

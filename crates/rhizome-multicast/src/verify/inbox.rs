@@ -6,6 +6,7 @@ use std::time::Duration;
 use rhizome_link::Time;
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::Binding;
+use rhizome_wire::wire::Mark;
 
 use super::MAX_UNVERIFIED;
 use super::backlog::Backlog;
@@ -132,10 +133,10 @@ impl<B: Backend> Inbox<B> {
         self.without_header.push_back((now, height, frame.to_vec()));
     }
 
-    /// Takes the frames that came ahead of this height's header.
+    /// Takes the frames that came ahead of this height's header. A piece's height was a guess from its mark.
     pub fn take_early_frames(&mut self, height: Height) -> Vec<Vec<u8>> {
         let (taken, kept): (VecDeque<_>, _) =
-            self.without_header.drain(..).partition(|early| early.1 == height);
+            self.without_header.drain(..).partition(|early| Mark::of(early.1) == Mark::of(height));
         self.without_header = kept;
         taken.into_iter().map(|early| early.2).collect()
     }

@@ -24,6 +24,7 @@ mod backlog;
 mod inbox;
 mod strays;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -217,11 +218,11 @@ impl<B: Backend> Verifier<B> {
         transfers: &Transfers<B>,
     ) {
         let (generation, binding) = (usize::from(head.generation), head.binding);
-        let open = transfers.at(head.height).filter_map(|transfer| {
+        let open = transfers.for_piece(head).filter_map(|transfer| {
             let state = transfer.block().generations().get(generation)?;
             Some((transfer.block().id(), state.manifest()?, state.shape()))
         });
-        let ended = self.ended.iter().filter(|ended| ended.id.height == head.height);
+        let ended = self.ended.iter().filter(|ended| head.may_be_at(ended.id.height));
         let ended = ended.filter_map(|ended| {
             let (manifest, shape) = ended.manifests.get(generation)?.as_ref()?;
             Some((ended.id, manifest, *shape))
@@ -341,9 +342,9 @@ impl<B: Backend> Verifier<B> {
             .map_or(Vec::new(), |sender| sender.inbox.take_early_frames(height))
     }
 
-    /// The transfer that a piece is for. A piece names only its height, so among several it goes to
+    /// The transfer that a piece is for. A piece names only its height or that height's mark, so among several it goes to
     /// the one whose manifest matches its binding, or else to one that lacks that manifest,
-    /// preferably one on which this sender has answered. A wrong guess costs the piece, and never
+    /// preferably one on which this sender has answered, and then the newest. A wrong guess costs the piece, and never
     /// gets its sender cut off.
     pub fn route<'a>(
         &mut self,
@@ -352,14 +353,14 @@ impl<B: Backend> Verifier<B> {
         transfers: &'a Transfers<B>,
     ) -> Option<&'a Assembly<B>> {
         let (mut candidates, generation) =
-            (transfers.at(head.height), usize::from(head.generation));
+            (transfers.for_piece(head), usize::from(head.generation));
         let first = candidates.next()?;
         let Some(second) = candidates.next() else { return Some(first.block()) };
         let sender = self.senders.get_mut(slot)?;
         let best = [first, second].into_iter().chain(candidates).filter_map(|transfer| {
             let block = transfer.block();
             let is_guess = block.generations().get(generation)?.manifest().is_none();
-            let rank = (is_guess, !transfer.has_answered(slot));
+            let rank = (is_guess, !transfer.has_answered(slot), Reverse(block.id().height));
             sender.is_bound(block, generation, head.binding).then_some((rank, block))
         });
         best.min_by_key(|&(rank, block)| (rank, block.id())).map(|(_, block)| block)

@@ -32,7 +32,7 @@ pub use feedback::{Feedback, MAX_REPORTS, RankReport};
 pub use inventory::find;
 pub use inventory::{Backlist, Inventory, MAX_HEIGHTS};
 pub use names::{Name, Names, NamesRequest};
-pub use piece::PieceHead;
+pub use piece::{Mark, PieceHead};
 pub use poll::{Poll, PollAnswer};
 pub use search::{Flood, Query};
 pub use spans::{MAX_SPAN_BYTES, fitting as fitting_spans};
