@@ -207,6 +207,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | Bug | Found by |
 |---|---|
 | [A producer that signs one stream in both formats has honest relays cut off](two-formats-share-an-anchor.md) | a second reader |
+| [A compact block cannot be fetched once its producer has left the roster](compact-generators-outgrow-a-packet.md) | the test suite |
 | [B127. A burst of small blocks prunes the large ones that an empty node is still fetching](b127-burst-prunes-what-an-empty-node-lacks.md) | the project's audit of streams, whose story then waited out the minute, and [a second reading](../second-reading-0.5.md) that took the wait out again |
 | [A1. A producer prunes blocks that it has accepted and not confirmed](a01-unconfirmed-blocks-are-pruned.md) | outside review |
 | [A2. Nodes with empty disks vote at once](a02-empty-disks-vote.md) | outside review |

@@ -13,6 +13,12 @@ pub const BULK_OVERHEAD: usize = wire::HEADER_LEN + wire::TAG_LEN;
 /// Bytes that sealing adds to a [`Class::Control`] payload, which travels behind a link report.
 pub const CONTROL_OVERHEAD: usize = BULK_OVERHEAD + wire::REPORT_LEN;
 
+/// The longest payload that is sure to get through a link at an MTU, in fragments if need be. It passes the MTU a
+/// little, since a producer's generators take 32 bytes for each 31.5 of a piece.
+pub fn max_payload_len(mtu: usize) -> usize {
+    mtu + mtu / 64
+}
+
 /// A position in this node's roster. It never goes on the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PeerId(pub u32);

@@ -191,11 +191,21 @@ impl Net {
 
     /// Sends full-sized bulk packets at once.
     pub fn send(&mut self, from: usize, to: usize, packets: usize) {
+        self.send_payloads(from, to, (Class::Bulk, &PAYLOAD), packets);
+    }
+
+    pub fn send_payloads(
+        &mut self,
+        from: usize,
+        to: usize,
+        (class, payload): (Class, &[u8]),
+        packets: usize,
+    ) {
         for _ in 0..packets {
             let mut datagram = Vec::new();
             let node = &mut self.nodes[from];
             let now = self.now + node.clock_offset;
-            let to = node.endpoint.seal(now, id(to), Class::Bulk, &PAYLOAD, &mut datagram);
+            let to = node.endpoint.seal(now, id(to), class, payload, &mut datagram);
             self.transmit(from, to.expect("a link"), datagram);
             self.flush(from);
         }
@@ -213,9 +223,9 @@ impl Net {
         let now = self.now + node.clock_offset;
         let mut datagram = datagram.to_vec();
         if let Some(incoming) = node.endpoint.handle_datagram(now, from, &mut datagram, admit)
-            && incoming.class == Class::Bulk
+            && (incoming.class == Class::Bulk || incoming.payload.len() > PAYLOAD.len())
         {
-            assert_eq!(*incoming.payload, PAYLOAD);
+            assert!(incoming.class != Class::Bulk || *incoming.payload == PAYLOAD);
             node.received.push(incoming.number);
         }
         self.flush(to);

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use rhizome_link::{CloseReason, Dropped, Event};
+use rhizome_link::{Class, CloseReason, Dropped, Event, max_payload_len};
 
 use crate::net::{NOBODY, Net, STRANGER, address, contact, id, ms};
 
@@ -41,6 +41,17 @@ fn a_narrow_path_is_found_and_only_what_does_not_fit_is_fragmented() {
         assert_eq!(delivered(&mut net), 1.0);
         assert_eq!(net.stats(0, 1).path.fragmented_out, fragmented);
         assert_eq!(net.stats(1, 0).path.fragmented_in, fragmented);
+    }
+}
+
+#[test]
+fn the_longest_payload_arrives_behind_a_report_and_a_much_longer_one_does_not() {
+    for (len, arrivals) in [(max_payload_len(1500), 1), (1600, 0)] {
+        let mut net = Net::star(2, ms(100), 0.0, 1);
+        net.nodes[1].received.clear();
+        net.send_payloads(0, 1, (Class::Control, &vec![7; len]), 1);
+        net.run(ms(60));
+        assert_eq!(net.nodes[1].received.len(), arrivals, "{len} bytes");
     }
 }
 

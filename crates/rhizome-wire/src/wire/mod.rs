@@ -34,6 +34,7 @@ pub use inventory::{Backlist, Inventory, MAX_HEIGHTS};
 pub use names::{Name, Names, NamesRequest};
 pub use piece::{Mark, PieceHead};
 pub use poll::{Poll, PollAnswer};
+pub use rhizome_link::max_payload_len as max_frame_len;
 pub use search::{Flood, Query};
 pub use spans::{MAX_SPAN_BYTES, fitting as fitting_spans};
 pub use vouchers::{Voucher, Vouchers};
@@ -483,12 +484,6 @@ impl<'a> Frame<'a> {
 /// About how many bytes a piece of this width takes on the wire, with all its headers.
 pub fn piece_wire_bytes(width: usize) -> usize {
     payload_len(width) + PIECE_OVERHEAD
-}
-
-/// The longest frame at an MTU. A generator takes 32 bytes for each 31.5 of a piece, so in jumbo
-/// frames they pass the MTU a little.
-pub fn max_frame_len(mtu: usize) -> usize {
-    mtu + mtu / 64
 }
 
 fn take_name(rest: &mut &[u8]) -> Result<BlockName, Malformed> {
