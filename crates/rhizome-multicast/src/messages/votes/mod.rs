@@ -10,6 +10,7 @@ mod copies;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod gauge;
+mod greetings;
 mod inbound;
 mod outbound;
 mod packet;
@@ -34,6 +35,8 @@ use rand::{RngExt, SeedableRng};
 use rhizome_link::{Budget, DirectHead, Dropped, PeerId, Sending, Time, ip_overhead};
 use rhizome_overlay::PublicKey;
 
+pub use self::greetings::LEADERS_GREETED;
+use self::greetings::{Greeting, Greetings};
 use self::inbound::Inbound;
 use self::outbound::{Lane, Outbound};
 use self::packet::{Label, Packet, ShortKey};
@@ -52,7 +55,7 @@ const LANES: [Lane; 2] = [Lane::Small, Lane::Coded];
 const DOUBTFUL_DIVISOR: u64 = 16;
 /// The most votes that wait for the driver, which takes them in every turn.
 const MAX_ARRIVED: usize = 4096;
-/// How often a node that seeks a member asks all members for their neighbours, after a first few times.
+/// How often a node that seeks a member asks a committee's worth of members for their neighbours, after a first few times.
 const CANVASS_EVERY: Duration = Duration::from_secs(3);
 const FIRST_CANVASSES: u32 = 8;
 /// The least time between those first few.
@@ -74,11 +77,24 @@ struct Voter {
     welcomes: Budget,
     /// How often a sign of life may restart the search for it.
     hurries: Budget,
+    greeting: Option<Greeting>,
+    /// Until when it counts as a leader, which all members seek at once.
+    leads_until: Time,
     /// Its entry in each lane's agenda, or [`Time::MAX`].
     due: [Time; LANES.len()],
 }
 
 impl Voter {
+    /// A guess at the loss on the way, from that of this node's `links`. Loss compounds at a relay. A committee's gauges
+    /// soon learn that, but a leader may get one vote in hours.
+    fn prior_loss(&self, now: Time, links: f32) -> f32 {
+        if self.way != Way::Straight && now < self.leads_until {
+            1.0 - (1.0 - links).powi(2)
+        } else {
+            links
+        }
+    }
+
     /// Whether parts have just failed by these relays. Those may pass on hellos alone, so others get their chance first.
     fn has_failed_by(&self, now: Time, way: Way) -> bool {
         self.outbound.is_newly_lost(now) && way == self.way && way != Way::Straight
@@ -99,6 +115,9 @@ pub struct Votes {
     stale: Budget,
     canvasses: Budget,
     canvass_at: Time,
+    /// How many members all canvasses have greeted. Each goes on where the last has ended.
+    canvassed: usize,
+    greetings: Greetings,
     arrived: VecDeque<Vote>,
     /// The sum of the voters' `needed`.
     needed: usize,
@@ -119,6 +138,8 @@ impl Votes {
             stale: Budget::per_second(2000, 500),
             canvasses: Budget::new(CANVASS_EVERY, FIRST_CANVASSES),
             canvass_at: Time::ZERO,
+            canvassed: 0,
+            greetings: Greetings::default(),
             arrived: VecDeque::new(),
             needed: 0,
             counters: VoteCounters::default(),
@@ -134,7 +155,12 @@ impl Votes {
         node: &Surroundings<'_>,
     ) -> Result<(), VoteError> {
         let shape = Shape::of(topic, data).ok_or(VoteError::TooLarge)?;
-        check_committee(node)?;
+        let members = node.config.roster.len();
+        if !node.is_member(node.around.me) {
+            return Err(VoteError::NotMember);
+        } else if to.is_none() && members > MAX_COMMITTEE {
+            return Err(VoteError::LargeCommittee(members));
+        }
         let to = to.map(|key| node.find(key.0)).transpose().or(Err(VoteError::UnknownMember))?;
         let addressees = to.map_or_else(|| node.others(), |one| vec![one]);
 
@@ -147,17 +173,20 @@ impl Votes {
         if share.is_in_debt(now) || !ration.take(now, shape) {
             return Err(VoteError::OverRation);
         }
+        if to.is_some_and(|to| node.config.roster.member(to).producer) {
+            self.greetings.record_vote_to_producer(now);
+        }
         if to == Some(node.around.me) {
             self.deliver(node.config.identity.key(), (topic.clone(), Bytes::copy_from_slice(data)));
             return Ok(());
         }
-        let prior_loss = node.around.neighbours.mean_loss_out();
+        let loss = node.around.neighbours.mean_loss_out();
         let shards = Arc::new(Shards::new(shape, topic, data));
         for peer in addressees {
             self.counters.sent += 1;
-            let outbound = &mut self.voter(peer).outbound;
-            outbound
-                .allow_doubtful(now, uplink / DOUBTFUL_DIVISOR / node.config.roster.len() as u64);
+            let voter = self.voter(peer);
+            let (prior_loss, outbound) = (voter.prior_loss(now, loss), &mut voter.outbound);
+            outbound.allow_doubtful(now, uplink / DOUBTFUL_DIVISOR / members as u64);
             outbound.push(now, Arc::clone(&shards), prior_loss);
             let first_round = outbound.take_unpaid();
             self.shares[lane as usize].charge(now, first_round);
@@ -248,18 +277,20 @@ impl Votes {
         let are_members = node.is_member(peer) && node.is_member(node.around.me);
         voter.outbound.expire(if are_members { now } else { Time::MAX });
         let (way, way_back) = (voter.way, voter.way_back);
-        let prior_loss = node.around.neighbours.mean_loss_out();
+        let prior_loss = voter.prior_loss(now, node.around.neighbours.mean_loss_out());
 
         if let Some(receipts) = voter.inbound.poll_receipts(now) {
             self.ways.send(now, (peer, way_back), Cargo::Answer(&receipts.to_vec()), node);
         } else if let Some(label) = voter.outbound.poll_hello(now) {
             let (hello, is_lost) = (Cargo::Hello(label), voter.outbound.is_lost(now));
+            // Such a leader would have greeted this node. So it is down, and all members would canvass each other in vain.
+            let is_down = now < voter.leads_until && node.is_public(peer);
             if way_back != Way::Straight {
                 self.ways.send(now, (peer, way_back), hello, node);
             }
             if is_lost || node.needs_relay(peer) {
                 self.ways.seek(now, peer, label, node);
-                if is_lost || (way_back == Way::Straight && !node.is_public(peer)) {
+                if (is_lost && !is_down) || (way_back == Way::Straight && !node.is_public(peer)) {
                     self.canvass(now, node);
                 }
             } else {
@@ -274,6 +305,8 @@ impl Votes {
                 voter.straighten_at = now + STRAIGHTEN_EVERY;
                 self.greet(now, peer, node);
             }
+        } else {
+            self.serve_greeting(now, peer, node);
         }
     }
 
@@ -282,13 +315,21 @@ impl Votes {
         self.ways.send(now, (peer, Way::Straight), hello, node);
     }
 
-    /// Greets every member that some known way leads to, to learn whom each relays to.
+    /// Greets the members that some known way leads to, up to [`MAX_COMMITTEE`], to learn whom each relays to.
     fn canvass(&mut self, now: Time, node: &mut Surroundings<'_>) {
         if now < self.canvass_at || !self.canvasses.take(now) {
             return;
         }
         self.canvass_at = now + CANVASS_GAP;
-        for peer in node.others() {
+        let mut members = node.others();
+        if members.len() > MAX_COMMITTEE {
+            // Nodes begin at different places, so that no member is greeted by all at once.
+            let first = (node.around.me.0 as usize + self.canvassed) % members.len();
+            members.rotate_left(first);
+            members.truncate(MAX_COMMITTEE);
+            self.canvassed += MAX_COMMITTEE;
+        }
+        for peer in members {
             if node.needs_relay(peer) {
                 let label = self.voter(peer).outbound.label(now);
                 self.ways.seek(now, peer, label, node);
@@ -306,10 +347,9 @@ impl Votes {
         node: &mut Surroundings<'_>,
     ) -> Result<(), Dropped> {
         let (from, packet) = (direct.from, Packet::parse(&direct.frame).ok_or(Dropped::Malformed)?);
-        // A sentry needs proofs in a roster of any size.
         let is_challenge = matches!(packet, Packet::Hello(label) | Packet::Welcome(label, _) if label.is_of_challenge());
-        if !is_challenge {
-            check_committee(node).or(Err(Dropped::Stranger))?;
+        if !is_challenge && !node.is_member(node.around.me) {
+            return Err(Dropped::Stranger);
         }
         if let (Way::Straight, ReplyPath::Direct { route, .. }) = (way, direct.path) {
             self.ways.record_source(now, from, route, direct.frame.len());
@@ -332,7 +372,7 @@ impl Votes {
             Packet::Part(label, part) => {
                 let needed_by_others = self.needed - self.voter(from).needed;
                 let voter = self.voter(from);
-                voter.inbound.window = shards::window(needed_by_others);
+                voter.inbound.window = shards::window(needed_by_others, node.config.roster.len());
                 let taken = voter.inbound.handle_part(now, label.stamp, part);
                 if taken.is_ok() {
                     voter.way_back = way;
@@ -406,6 +446,7 @@ impl Votes {
         (label, neighbours): (Label, Vec<ShortKey>),
         node: &mut Surroundings<'_>,
     ) -> Result<(), Dropped> {
+        let is_coming_leader = self.greetings.is_coming(now, asking.from);
         let voter = self.voter(asking.from);
         let welcome = voter.inbound.welcome(now, label, neighbours);
         if asking.may_be_replayed() {
@@ -415,6 +456,11 @@ impl Votes {
             voter.way_back = way;
             if voter.outbound.is_lost(now) && voter.hurries.take(now) {
                 voter.outbound.hurry();
+            }
+            voter.greeting.take_if(|greeting| greeting.is_call());
+            // The leader has not heard this node, and has just shown a way to itself.
+            if is_coming_leader && voter.hurries.take(now) {
+                voter.greeting = Some(Greeting::to_leader(now));
             }
         }
         self.ways.send(now, (asking.from, way), Cargo::Answer(&welcome.to_vec()), node);
@@ -430,9 +476,11 @@ impl Votes {
         node: &Surroundings<'_>,
     ) -> bool {
         let voter = self.voter(from);
-        let was_sought = label.session.ticket == 0 || voter.outbound.is_lost(now);
+        let was_sought =
+            label.session.ticket == 0 || voter.outbound.is_lost(now) || voter.greeting.is_some();
         let was_absent = voter.outbound.is_absent(now);
         let is_news = voter.outbound.handle_answer(now, label);
+        voter.greeting.take_if(|_| is_news);
         if is_news && (was_sought || way == Way::Straight) {
             voter.way = way;
         }
@@ -453,11 +501,15 @@ impl Votes {
     /// Brings a member's entries in the agenda up to date. One that has just been served goes behind all that
     /// wait, so members take turns.
     fn schedule(&mut self, now: Time, peer: PeerId) {
-        let Some(Voter { inbound, outbound, due, .. }) = self.voters.get_mut(&peer) else { return };
+        let Some(Voter { inbound, outbound, greeting, due, .. }) = self.voters.get_mut(&peer)
+        else {
+            return;
+        };
         for lane in LANES {
             let mut next = outbound.next_part(now, lane).map_or(Time::MAX, |(at, _)| at);
             if lane == Lane::Small {
                 next = next.min(inbound.receipts_at()).min(outbound.hello_at());
+                next = next.min(greeting.map_or(Time::MAX, |greeting| greeting.at));
             }
             let (agenda, due) = (&mut self.agenda[lane as usize], &mut due[lane as usize]);
             let next = next.max(now.min(*due));
@@ -480,15 +532,9 @@ impl Votes {
             straighten_at: Time::ZERO,
             welcomes: Budget::per_second(32, 32),
             hurries: Budget::per_second(1, 1),
+            greeting: None,
+            leads_until: Time::ZERO,
             due: [Time::MAX; _],
         })
-    }
-}
-
-fn check_committee(node: &Surroundings<'_>) -> Result<(), VoteError> {
-    match node.config.roster.len() {
-        _ if !node.is_member(node.around.me) => Err(VoteError::NotMember),
-        members if members > MAX_COMMITTEE => Err(VoteError::LargeCommittee(members)),
-        _ => Ok(()),
     }
 }

@@ -17,14 +17,16 @@ const EXPANSION: usize = 4;
 const PART_OVERHEAD: usize = 157;
 /// How many shards the coded votes that are under way between two members may need together: ten of the longest.
 pub const WINDOW: usize = 5 * LEAST_WINDOW;
-/// What a receiver keeps of that for each sender, whatever the others make it hold.
+/// What a receiver keeps of that for each member of a committee, whatever the others make it hold.
 pub const LEAST_WINDOW: usize = 2 * MAX_LEN.div_ceil(MAX_SHARD_LEN);
 /// About 120 MiB. A hostile third of the largest committee cannot fill it.
 const POOL: usize = WINDOW * MAX_COMMITTEE * 3 / 8;
 
 /// How many shards one sender's unfinished votes may need together, if those of all other senders need so many.
-pub fn window(needed_by_others: usize) -> usize {
-    POOL.saturating_sub(needed_by_others).clamp(LEAST_WINDOW, WINDOW)
+/// The `members` of a larger roster share what is kept for a committee.
+pub fn window(needed_by_others: usize, members: usize) -> usize {
+    let least = LEAST_WINDOW * MAX_COMMITTEE / members.max(MAX_COMMITTEE);
+    POOL.saturating_sub(needed_by_others).clamp(least, WINDOW)
 }
 
 /// How a vote of some length is cut up.

@@ -9,7 +9,7 @@ use rhizome_overlay::PublicKey;
 
 /// The most bytes in a vote.
 pub const MAX_VOTE_LEN: usize = 64 << 10;
-/// The largest roster in which votes are sent or taken. Each member pays for every other, in traffic and in memory.
+/// The largest roster in which a vote may go to all members. Its sender pays for each.
 pub const MAX_COMMITTEE: usize = 512;
 
 /// What a vote is about: 1 to 64 ASCII letters, digits, `.`, `_` and `-`.
@@ -68,8 +68,10 @@ pub enum VoteError {
     /// The addressee is not in the roster, or is cut off.
     #[error("the addressee is not in the roster, or this node has cut it off")]
     UnknownMember,
-    /// The roster has more than [`MAX_COMMITTEE`] members.
-    #[error("messages serve a roster of at most {MAX_COMMITTEE} members, and this one has {0}")]
+    /// The vote is for all, and the roster has more than [`MAX_COMMITTEE`] members.
+    #[error(
+        "a message to all serves a roster of at most {MAX_COMMITTEE} members, and this one has {0}; name one addressee"
+    )]
     LargeCommittee(usize),
     /// The sender's ration, or the votes' share of its uplink, is used up for now.
     #[error("this node sends messages faster than its ration or its uplink allows; try again soon")]

@@ -1,3 +1,4 @@
+mod large;
 mod load;
 mod net;
 mod third_parties;
@@ -379,5 +380,6 @@ fn what_cannot_be_sent_is_refused_and_a_member_that_leaves_is_neither_sent_to_no
     replace_last_by(&mut net, 0, 510);
     assert_eq!(net.send(0, None, b""), Ok(()));
     replace_last_by(&mut net, 0, 511);
-    assert_eq!(net.send(0, Some(1), b""), Err(VoteError::LargeCommittee(513)));
+    assert_eq!(net.send(0, None, b""), Err(VoteError::LargeCommittee(513)));
+    assert_eq!(net.send(0, Some(1), b""), Ok(()));
 }

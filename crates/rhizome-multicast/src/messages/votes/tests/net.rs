@@ -173,7 +173,7 @@ impl Net {
     }
 
     pub fn hand_over(&mut self, (from, to, datagram): &Sent) {
-        let (now, receiver) = (at(self.ms), &mut self.nodes[*to]);
+        let (now, Some(receiver)) = (at(self.ms), self.nodes.get_mut(*to)) else { return };
         if receiver.opened.as_ref().is_some_and(|opened| !opened.contains(from)) {
             return;
         }
