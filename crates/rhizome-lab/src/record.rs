@@ -118,8 +118,14 @@ pub enum Fact {
     Disputed { node: NodeId, height: u64, hashes: [Hash; 2] },
     /// A request for the block with this hash, at the time it began.
     FetchedByHash { node: NodeId, height: u64, hash: Hash, took_us: u64, answer: Answer },
-    /// A call that sends a vote to all other members, at the time it began.
-    Voted { node: NodeId, number: u32, accepted: bool },
+    /// A call that sends a vote `to` one member or to all the others, at the time it began.
+    Voted {
+        node: NodeId,
+        number: u32,
+        accepted: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        to: Option<NodeId>,
+    },
     /// All that a node's client has read from one member: each vote's number and time on the run's clock, and how
     /// many more had `wrong` bytes.
     VotesHeard {

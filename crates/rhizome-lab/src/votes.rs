@@ -4,6 +4,7 @@
 //! is timed apart, because the first vote between two processes waits a round trip for its ticket.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::plan::{NodeId, Plan};
@@ -26,6 +27,8 @@ pub struct VotePlan {
     pub interval: Duration,
     /// The number of the last.
     pub last: u32,
+    /// The one addressee of each vote, by its number. With none, votes go to all.
+    pub addressees: Arc<[NodeId]>,
     /// The aim for the p99 of the time beyond the one-way delay, in milliseconds.
     pub p99_ms: Option<f64>,
 }
@@ -37,6 +40,11 @@ impl VotePlan {
             0 => Some(self.first.saturating_sub(HEAD_START)),
             _ => (number <= self.last).then(|| self.first + self.interval * (number - 1)),
         }
+    }
+
+    /// The one addressee of the vote with this number, unless it goes to all.
+    pub(crate) fn to(&self, number: u32) -> Option<NodeId> {
+        self.addressees.get(number as usize).copied()
     }
 
     /// The number, and then noise that only this vote has.
@@ -63,7 +71,9 @@ impl Heard {
 
     /// A fact for each member that has been heard, or should have been.
     pub fn into_facts(mut self, node: NodeId, plan: &Plan) -> impl Iterator<Item = Fact> {
-        let senders = plan.votes.iter().flat_map(|votes| &votes.senders);
+        let is_addressed =
+            |votes: &&VotePlan| votes.addressees.is_empty() || votes.addressees.contains(&node);
+        let senders = plan.votes.iter().filter(is_addressed).flat_map(|votes| &votes.senders);
         for &sender in senders.filter(|&&sender| sender != node) {
             self.0.entry(sender).or_default();
         }

@@ -95,8 +95,7 @@ impl Disputes {
             table.listed(header.height()).is_some_and(|entry| entry.is_disputed())
                 && self.alike(header, table).next().is_none()
         };
-        (self.conflict_with(header, table).is_some() || is_third())
-            && header.fields().fits(table.roster())
+        (self.conflict_with(header, table).is_some() || is_third()) && table.fits(header)
     }
 
     /// Takes in a neighbour's conflict. Returns whether the signatures that this node has a use for are true.
@@ -130,7 +129,7 @@ impl Disputes {
         table: &Table,
         events: &mut VecDeque<Event>,
     ) {
-        if !header.fields().fits(table.roster()) {
+        if !table.fits(header) {
             return;
         }
         if let Some(conflict) = self.conflict_with(header, table) {
@@ -255,8 +254,9 @@ impl Disputes {
             return None;
         }
         let with_chosen = chosen.filter(|chosen| {
+            let is_judged = self.has_judge || table.lacks_leader(height);
             let is_counted =
-                chosen.fields().producer == producer || height <= table.floor() && !self.has_judge;
+                chosen.fields().producer == producer || height <= table.floor() && !is_judged;
             let is_known = |(known, ()): (&Conflict, &())| {
                 known.disputed().is_some_and(|hashes| hashes.contains(&chosen.hash()))
                     && (known.culprit().is_some() || chosen.fields().producer != producer)

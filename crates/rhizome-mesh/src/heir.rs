@@ -102,7 +102,7 @@ impl Heir {
             && !is_lacking
             && !self.writing.contains_key(&header.height())
             && header.height() > table.floor()
-            && header.fields().fits(table.roster())
+            && table.fits(header)
     }
 
     /// The host's work for a block that this [takes](Self::takes).

@@ -23,6 +23,7 @@
 // Plain data.
 mod backlists;
 mod judge;
+mod leaders;
 
 // The table of blocks, and what the neighbours and other members say that they hold.
 mod inventories;
@@ -74,7 +75,7 @@ pub use rhizome_multicast::job::{Done, Job, Unsigned, Work};
 pub use rhizome_multicast::messages::votes;
 pub use rhizome_multicast::preview::Preview;
 pub use rhizome_multicast::report::{
-    Counters, EpochStatus, NotReady, PeerStatus, PublishError, Status,
+    Counters, EpochStatus, LeadersError, MAX_LEADERS, NotReady, PeerStatus, PublishError, Status,
 };
 pub use rhizome_multicast::time;
 #[doc(hidden)]

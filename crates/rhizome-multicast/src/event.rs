@@ -161,6 +161,8 @@ pub struct Recovered {
     pub bulletins: Bytes,
     /// The last [`Event::Skips`]. It is empty if there was none, or if the disk has damaged it.
     pub skips: Bytes,
+    /// The leaders that the host had named, as the mesh encodes them. The host may name them again instead.
+    pub leaders: Bytes,
     /// The last [`Event::Epoch`]. It is empty if there was none, or if the disk has damaged it.
     pub epoch: Bytes,
     /// Which release began the disk.

@@ -41,6 +41,12 @@ pub enum NotReady {
         /// How many such blocks there are.
         waiting: usize,
     },
+    /// The roster leaves the schedule to the host, which has not named the leader of a height that the node needs.
+    #[error("it has not been told who leads height {}; name the leaders with PUT /v1/leaders, or `set_leaders`", height.0)]
+    NoLeader {
+        /// The lowest such height.
+        height: Height,
+    },
     /// The node knows of no witnesses. A new network has them once over two thirds of their stake run, with one roster.
     #[error(
         "it knows of no epoch yet; over two thirds of the stake must run as nodes, with one roster, and under a third of the members may be in another epoch; `rhizome roster refound` overrules those"
@@ -76,6 +82,9 @@ pub enum PublishError {
     /// The roster gives this height to someone else.
     #[error("this height is not this node's to produce")]
     NotProducer,
+    /// The roster leaves the schedule to the host, which has not named this height's leader.
+    #[error("this height's leader has not been named")]
+    NoLeader,
     /// The block has no bytes.
     #[error("the block is empty")]
     Empty,
@@ -100,6 +109,36 @@ pub enum PublishError {
     /// A block for this height is being signed and saved.
     #[error("a block for this height is being signed")]
     InProgress,
+}
+
+/// The most heights above the position that may have leaders. A node remembers at most as many at or below it.
+pub const MAX_LEADERS: usize = 1 << 16;
+
+/// Why a list of leaders was refused. No part of such a list counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LeadersError {
+    /// The roster has another schedule.
+    #[error("the roster names its own producers; a list of leaders needs `schedule = \"given\"`")]
+    NotGiven,
+    /// The list begins at 0, or runs past the last height.
+    #[error("heights are whole numbers from 1 to {}", u64::MAX)]
+    BadHeight,
+    /// An earlier list has named another leader for one of the heights.
+    #[error("an earlier list gave height {} to {leader}, so none of this list was taken", height.0)]
+    Contradicts {
+        /// The lowest such height.
+        height: Height,
+        /// Its leader.
+        leader: PublicKey,
+    },
+    /// More than [`MAX_LEADERS`] heights above the position would have leaders.
+    #[error(
+        "at most {MAX_LEADERS} heights above the position may have leaders; give the position first, or the rest of the list later"
+    )]
+    TooMany,
+    /// The transport has stopped. A mesh never says so.
+    #[error("the node has stopped")]
+    Stopped,
 }
 
 /// The node at a glance.

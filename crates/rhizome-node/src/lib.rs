@@ -40,6 +40,7 @@ mod error;
 mod evidence;
 mod introduction;
 mod layout;
+mod leaders;
 mod membership;
 mod node;
 #[cfg(feature = "http")]
@@ -77,7 +78,7 @@ pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, ChangeKind, Edit, EpochStatus, Equivocation,
     EvidenceError, Genesis, Header, Height, Identity, Judge, Member, MemberAddress, MemberChange,
     MemberFault, MemberName, NameError, PeerStatus, Pin, Positions, PublicKey, Roster, RosterError,
-    Schedule, SignedHeader, SignerKey, SlotClock, Standing, WitnessSet,
+    LeadersError, MAX_LEADERS, Schedule, SignedHeader, SignerKey, SlotClock, Standing, WitnessSet,
 };
 use rhizome_store as store;
 pub use rhizome_trace::Trace;

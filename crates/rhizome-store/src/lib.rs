@@ -13,6 +13,7 @@
 //! given-position                      empty; the node's host gives it the position
 //! entered                             the blocks whose heights the consensus has entered
 //! bulletins                           what the keepers have last signed of the position
+//! leaders                             the leaders that the host has named
 //! skips                               which skipped heights are proven to have no block
 //! epoch                               the witnesses in office, as this node knows them
 //! claims                              the newest start of each producer
@@ -264,6 +265,7 @@ impl Store {
             was_given_position,
             entered,
             bulletins,
+            leaders: self.remembered_leaders(),
             skips,
             ..Found::default()
         };

@@ -23,6 +23,8 @@ const RATES: &str = "rates";
 const CONFIRMED: &str = "confirmed";
 const GIVEN_POSITION: &str = "given-position";
 const BULLETINS: &str = "bulletins";
+const LEADERS: &str = "leaders";
+const MAX_LEADERS_BYTES: usize = 8 << 20;
 const SKIPS: &str = "skips";
 const MAX_COUNTED_BYTES: usize = 1 << 17;
 /// So often a start tries to read a file before it goes without.
@@ -92,6 +94,11 @@ impl Store {
     /// Notes the keepers' bulletins. They are signed, so they need no checksum.
     pub fn remember_bulletins(&self, bytes: &[u8]) -> io::Result<()> {
         self.replace_durably(BULLETINS, &counted(bytes))
+    }
+
+    /// Notes the leaders that the host has named: a hash of the bytes, and those. Without them headers only wait.
+    pub fn remember_leaders(&self, bytes: &[u8]) -> io::Result<()> {
+        self.replace_durably(LEADERS, &[&BlockHash::of(bytes).0[..], &counted(bytes)].concat())
     }
 
     /// Notes what the mesh has waived and proven of skipped heights: a hash of the bytes, and those.
@@ -171,6 +178,13 @@ impl Store {
 
     pub(super) fn remembered_bulletins(&self) -> Bytes {
         self.read_side_file(BULLETINS, 4 + MAX_COUNTED_BYTES, |file| parse_counted(&file))
+    }
+
+    pub(super) fn remembered_leaders(&self) -> Bytes {
+        self.read_side_file(LEADERS, MAX_LEADERS_BYTES, |file| {
+            let (hash, rest) = file.split_first_chunk()?;
+            parse_counted(rest).filter(|bytes| BlockHash::of(bytes).0 == *hash)
+        })
     }
 
     pub(super) fn remembered_skips(&self) -> io::Result<Bytes> {

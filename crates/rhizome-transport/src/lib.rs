@@ -47,7 +47,7 @@ pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, ChangeKind, Edit, EpochStatus, Equivocation,
     EvidenceError, Genesis, Header, Height, Identity, Judge, Member, MemberAddress, MemberChange,
     MemberFault, MemberName, NameError, PeerStatus, Pin, Positions, PublicKey, Roster, RosterError,
-    Schedule, SignedHeader, SignerKey, SlotClock, Standing, WitnessSet,
+    LeadersError, MAX_LEADERS, Schedule, SignedHeader, SignerKey, SlotClock, Standing, WitnessSet,
 };
 pub use rhizome_net::SmallBuffers;
 pub use rhizome_trace::Trace;

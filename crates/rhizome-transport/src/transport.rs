@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prometheus_client::registry::Registry;
 use rhizome_mesh::votes::{Topic, VoteError};
-use rhizome_mesh::{Block, BlockHash, BlockName, Height, Pin, PublicKey, Roster};
+use rhizome_mesh::{Block, BlockHash, BlockName, Height, LeadersError, Pin, PublicKey, Roster};
 use tokio::sync::oneshot;
 
 use crate::runtime::Engine;
@@ -67,6 +67,26 @@ impl<H: Host> Transport<H> {
     /// never a permission. The [judge](crate::TransportConfig::judge) is asked again about the headers that it put off.
     pub fn expect(&self, producers: Vec<PublicKey>) {
         self.remote().tell(move |driver| driver.mesh.expect(driver.now(), &producers));
+    }
+
+    /// Names the leaders of the heights from `first` on, in a network with [`Schedule::Given`](crate::Schedule::Given). Only its leader may
+    /// take a height, and a header waits until that is named. So name them some seconds ahead, and after every start as
+    /// far back as blocks are kept. A list may repeat earlier ones, and never contradict them. It may have keys that only a
+    /// later roster has.
+    pub async fn set_leaders(
+        &self,
+        first: impl Into<Height>,
+        leaders: Vec<PublicKey>,
+    ) -> Result<(), LeadersError> {
+        let first = first.into();
+        let named = self.ask(move |driver| driver.mesh.set_leaders(driver.now(), first, &leaders));
+        named.await.or(Err(LeadersError::Stopped))?.map(drop)
+    }
+
+    /// The leader that was [named](Self::set_leaders) for a height. Those below the watermark are forgotten.
+    pub async fn leader(&self, height: impl Into<Height>) -> Result<Option<PublicKey>, Stopped> {
+        let height = height.into();
+        self.ask(move |driver| driver.mesh.leader(height)).await
     }
 
     /// Signs a block and begins to send it, with a [note](crate::Header::note) for the other members'

@@ -41,8 +41,8 @@ pub(super) fn judge(records: &[Record]) -> Option<(VoteFigures, Finding)> {
     let (mut sent, mut refused, mut aim) = (BTreeMap::new(), 0, None);
     for record in records {
         match record.fact {
-            Fact::Voted { node, number, accepted } => {
-                sent.insert((node, number), record.at_us);
+            Fact::Voted { node, number, accepted, to } => {
+                sent.insert((node, number), (record.at_us, to));
                 refused += usize::from(!accepted);
             }
             Fact::VotesAimed { p99_ms } => aim = Some(p99_ms),
@@ -61,16 +61,18 @@ pub(super) fn judge(records: &[Record]) -> Option<(VoteFigures, Finding)> {
         if wrong > 0 {
             breach(format!("{wrong} votes with wrong bytes"));
         }
+        let is_for_node = |to: Option<NodeId>| to.map_or(node != from, |to| to == node);
         let mut seen = BTreeSet::new();
         for &(number, _) in arrivals {
-            if node == from || !sent.contains_key(&(from, number)) {
+            if !sent.get(&(from, number)).is_some_and(|&(_, to)| is_for_node(to)) {
                 breach(format!("vote {number}, which was not sent to it,"));
             } else if !seen.insert(number) {
                 breach(format!("vote {number} twice"));
             }
         }
         let arrivals = BTreeMap::from_iter(arrivals.iter().copied());
-        for (&(_, number), &sent_us) in sent.range((from, 0)..=(from, u32::MAX)) {
+        let all = sent.range((from, 0)..=(from, u32::MAX));
+        for (&(_, number), &(sent_us, _)) in all.filter(|(_, (_, to))| is_for_node(*to)) {
             let concerns = |who: &Option<NodeId>| who.is_none_or(|who| who == node || who == from);
             if absences.iter().any(|(who, span)| concerns(who) && span.contains(&sent_us)) {
                 continue;

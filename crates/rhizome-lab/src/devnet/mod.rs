@@ -18,7 +18,6 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use rhizome_mesh::Schedule;
 use rhizome_node::TokenFile;
 use rhizome_node::{Layout, LayoutError};
 use rhizome_trace::Trace;
@@ -95,7 +94,7 @@ impl<'a> Devnet<'a> {
         let mut layout = Layout::new(addresses.iter().map(|node| node.roster), plan.producers);
         layout.mtu = plan.mtu;
         layout.max_block_size = layout.max_block_size.max(plan.max_block_size());
-        layout.schedule = plan.turn.map_or(Schedule::Any, |length| Schedule::Turns { length });
+        layout.schedule = plan.schedule();
         layout.positions = Some(plan.positions());
         layout.horizon = plan.position.horizon;
         layout.clock = plan.position.clock(&plan.blocks, UNIX_EPOCH.elapsed().unwrap_or_default());
@@ -240,6 +239,11 @@ impl<'a> Devnet<'a> {
                     (self.plan.position, self.plan.blocks.clone(), self.start);
                 recorder
                     .give_position(api.clone(), move || plan.told(&blocks, node, start.elapsed()));
+            }
+            if self.plan.leaders_ahead.is_some() {
+                let (plan, start) = (self.plan.clone(), self.start);
+                let named = move || plan.leaders_named(node, start.elapsed());
+                recorder.give_leaders(api.clone(), &self.plan.blocks, named);
             }
             if let Some(votes) =
                 self.plan.votes.as_ref().filter(|_| self.plan.node(node).is_voter())

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use rhizome_mesh::PublicKey;
 use rhizome_node::{TokenFile, TokenHint};
 use rhizome_trace::Trace;
 use serde::Deserialize;
@@ -145,6 +146,12 @@ impl Api {
         self.put("/v1/position", PATIENCE, |request| request.send(body.as_bytes())).ok();
     }
 
+    /// Names the leaders from the first height on.
+    pub(super) fn set_leaders(&self, leaders: &[PublicKey]) {
+        let body = serde_json::json!({ "first_height": 1, "leaders": leaders }).to_string();
+        self.put("/v1/leaders", PATIENCE, |request| request.send(body.as_bytes())).ok();
+    }
+
     /// Whether the node has this height on its disk.
     pub(super) fn holds(&self, height: u64) -> bool {
         #[derive(Deserialize)]
@@ -199,8 +206,9 @@ impl Api {
     }
 
     /// Sends a vote to all, and returns whether the node took it on.
-    pub(super) fn vote(&self, topic: &str, data: &[u8]) -> bool {
-        let request = self.agent.post(self.url(&format!("/v1/messages/{topic}")));
+    pub(super) fn vote(&self, topic: &str, to: Option<PublicKey>, data: &[u8]) -> bool {
+        let query = to.map(|key| format!("?to={key}")).unwrap_or_default();
+        let request = self.agent.post(self.url(&format!("/v1/messages/{topic}{query}")));
         let request = bearing(request, self.token_for_changes());
         let response = request.config().timeout_global(Some(PATIENCE)).build().send(data);
         response.is_ok_and(|response| response.status() == 202)

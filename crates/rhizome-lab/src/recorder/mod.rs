@@ -43,6 +43,7 @@ pub struct Recorder {
 struct Shared {
     clock: Clock,
     sink: Sender<Record>,
+    keys: Vec<PublicKey>,
     /// Each key's place in the roster.
     ids: HashMap<PublicKey, NodeId>,
     /// When the newest heights were first seen on any node.
@@ -58,10 +59,12 @@ impl Recorder {
     /// A recorder for the network that has these keys in its roster.
     pub fn new(clock: Clock, keys: impl IntoIterator<Item = PublicKey>) -> Self {
         let (sink, records) = mpsc::channel();
+        let keys = Vec::from_iter(keys);
         let shared = Shared {
             clock,
             sink,
-            ids: keys.into_iter().zip(0..).collect(),
+            ids: keys.iter().copied().zip(0..).collect(),
+            keys,
             first_seen: Mutex::default(),
             unpublished: AtomicUsize::new(0),
             calls_under_way: Mutex::default(),
@@ -101,6 +104,25 @@ impl Recorder {
                     told = Some((height, Instant::now()));
                 }
                 thread::sleep(POSITION_POLL);
+            }
+        });
+    }
+
+    /// Tells a node the leaders of the first `blocks`, as many as are `named`. It does so again and again, in case the node
+    /// has lost its disk.
+    pub fn give_leaders(
+        &self,
+        api: Api,
+        blocks: &[BlockPlan],
+        named: impl Fn() -> usize + Send + 'static,
+    ) {
+        let shared = Arc::clone(&self.shared);
+        let leaders =
+            Vec::from_iter(blocks.iter().map_while(|block| shared.key_of(block.producer)));
+        thread::spawn(move || {
+            while !shared.is_finished() {
+                api.set_leaders(&leaders[..named()]);
+                thread::sleep(RETELL_EVERY);
             }
         });
     }
@@ -173,6 +195,10 @@ impl Shared {
     fn note_at(&self, at: Instant, fact: Fact) {
         // Nobody listens once the run is over.
         self.sink.send(Record { at_us: self.clock.micros(at), fact }).ok();
+    }
+
+    fn key_of(&self, node: NodeId) -> Option<PublicKey> {
+        self.keys.get(node as usize).copied()
     }
 
     fn is_finished(&self) -> bool {

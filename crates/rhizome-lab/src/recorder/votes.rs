@@ -42,8 +42,10 @@ fn send(shared: &Shared, api: &Api, node: NodeId, votes: &VotePlan, start: Insta
         if shared.is_finished() {
             return;
         }
-        let (began, accepted) = (Instant::now(), api.vote(TOPIC, &votes.bytes(node, number)));
-        shared.note_at(began, Fact::Voted { node, number, accepted });
+        let to = votes.to(number);
+        let key = to.and_then(|to| shared.key_of(to));
+        let (began, accepted) = (Instant::now(), api.vote(TOPIC, key, &votes.bytes(node, number)));
+        shared.note_at(began, Fact::Voted { node, number, accepted, to });
     }
 }
 

@@ -128,6 +128,7 @@ impl Store {
             was_given_position,
             entered,
             bulletins: self.bulletins.clone(),
+            leaders: Bytes::new(),
             skips: self.skips.clone(),
             epoch: self.epoch.clone(),
             origin: Origin::Own,

@@ -1,6 +1,6 @@
 //! The client beside every honest member that sends and reads votes.
 
-use rhizome_link::Time;
+use rhizome_link::{PeerId, Time};
 use rhizome_mesh::{Backend, Mesh};
 
 use super::record;
@@ -45,8 +45,11 @@ impl Voter {
         }
         if let (Some(votes), Some((at, number))) = (&self.plan, newest) {
             let data = votes.bytes(self.node, number);
-            let sent = TOPIC.parse().and_then(|topic| mesh.send_vote(clock, None, &topic, &data));
-            let fact = Fact::Voted { node: self.node, number, accepted: sent.is_ok() };
+            let to = votes.to(number);
+            let key = to.map(|to| mesh.roster().member(PeerId(to)).key);
+            let sent =
+                TOPIC.parse().and_then(|topic| mesh.send_vote(clock, key.as_ref(), &topic, &data));
+            let fact = Fact::Voted { node: self.node, number, accepted: sent.is_ok(), to };
             self.records.push(record(at, fact));
         }
     }

@@ -9,8 +9,8 @@ fn heard(arrivals: &[(u32, u64)], wrong: u64) -> Run {
     let arrivals = arrivals.iter().map(|&(number, ms)| (number, ms * 1000)).collect();
     Run::new(5, 10)
         .add(0.0, Fact::VotesAimed { p99_ms: 100.0 })
-        .add(30.0, Fact::Voted { node: 0, number: 1, accepted: true })
-        .add(31.0, Fact::Voted { node: 0, number: 2, accepted: true })
+        .add(30.0, Fact::Voted { node: 0, number: 1, accepted: true, to: None })
+        .add(31.0, Fact::Voted { node: 0, number: 2, accepted: true, to: None })
         .add(35.0, Fact::VotesHeard { node: 1, from: 0, one_way_us: 50_000, arrivals, wrong })
 }
 

@@ -44,3 +44,29 @@ fn votes_reach_hidden_members_and_none_comes_twice_while_nodes_restart() {
         nodes = "all !producers""#,
     );
 }
+
+/// A vote that waited for its ticket would take three times its delay.
+#[test]
+fn votes_to_a_new_leader_for_every_block_wait_for_no_ticket_though_some_leaders_are_hidden_or_down()
+{
+    let votes = figures(
+        r#"nodes = 30
+        producers = 10
+        leaders_ahead = 16
+        block_sizes = [1048576]
+        [votes]
+        to = "next-leader"
+        after_s = 0.1
+        interval_s = 2
+        p99_ms = 150
+        [[group]]
+        name = "validators"
+        among = "node:6 node:8"
+        standing = "hidden"
+        pins = 2
+        [[fault]]
+        do = "kill"
+        nodes = "node:3 node:7""#,
+    );
+    assert_eq!(votes.beyond_delay_ms.unwrap().count, 28 * 8);
+}

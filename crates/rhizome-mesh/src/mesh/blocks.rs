@@ -127,7 +127,7 @@ impl<B: Backend> Mesh<B> {
         let is_open = self.table.listed(header.height()).is_some()
             || !self.producer.is_signing(header.height());
         // The roster may have changed while the header was being verified, or was waiting.
-        if is_open && header.fields().fits(&self.multicast.config.roster) {
+        if is_open && self.table.fits(&header) {
             if self.table.lacks(header.height()) && self.would_be_second(&header) {
                 self.table.cancel(now, header.name(), &mut self.multicast);
             }

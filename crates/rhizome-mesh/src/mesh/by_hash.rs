@@ -87,8 +87,7 @@ impl<B: Backend> Mesh<B> {
     /// Shows the gate the header of a block that the host has by hash, as a neighbour would, unless its
     /// height has a header. The gate keeps no such header waiting, so the host calls this again later.
     pub fn propose_header(&mut self, header: SignedHeader) {
-        if self.table.lacks(header.height()) && header.fields().fits(&self.multicast.config.roster)
-        {
+        if self.table.lacks(header.height()) && self.table.fits(&header) {
             self.multicast.out.tasks.push_back(Task::Header {
                 from: self.multicast.around.me,
                 header,
@@ -153,7 +152,7 @@ impl<B: Backend> Mesh<B> {
             return self.refuse_headers(now, from, &[header]);
         };
         let offerer = (from.slot, self.multicast.around.neighbours.is_source(from.slot));
-        match self.searches.handle_offer::<B>(&self.multicast.config, offerer, hops, header) {
+        match self.searches.handle_offer::<B>(&self.table, offerer, hops, header) {
             Ok(Some(name)) => self.search(now, name),
             Ok(None) => {}
             Err(Forged) => self.cut_off_forger(now, from.id),

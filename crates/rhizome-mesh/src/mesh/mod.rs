@@ -6,6 +6,7 @@ mod conflicts;
 mod frames;
 #[cfg(feature = "hostile")]
 mod hostile;
+mod leaders;
 mod operator;
 mod peers;
 mod position;
@@ -213,6 +214,7 @@ impl<B: Backend> Mesh<B> {
             self.refresh_links(now);
             self.multicast.handle_upkeep(now);
             self.review_position(now);
+            self.review_leaders(now);
             let heights = (self.table.position().get(), self.table.newest().unwrap_or_default());
             self.multicast.review_trees(now, heights);
             self.review_streams(now);

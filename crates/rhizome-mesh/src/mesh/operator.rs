@@ -150,8 +150,8 @@ impl<B: Backend> Mesh<B> {
         let has_only_followers = self.multicast.config.possible_sources() == 0;
         self.multicast.around.congestion.set_heeds_all(has_only_followers);
         self.bulletins.handle_roster(&self.multicast.config.roster);
-        self.gate.handle_roster(&self.multicast.config.roster);
         let disowned = self.table.set_roster(now, &mut self.multicast);
+        self.gate.handle_roster(&self.table);
         self.producer.handle_roster(&self.table);
         let next_height = Holdings { table: &self.table, gate: &self.gate }.next_height();
         self.epochs.handle_roster(now, &self.multicast.config.roster, next_height);

@@ -37,6 +37,7 @@ impl<B: Backend> Mesh<B> {
             &self.multicast.around,
             rate,
         )?;
+        self.check_leader(height)?;
         // An earlier epoch may have confirmed a block at a height that this node has closed.
         let previous = self.epochs.closed().highest_up_to(height.below()).unwrap_or(Height::ZERO);
         let draft = Header { previous, ..draft };
@@ -93,9 +94,8 @@ impl<B: Backend> Mesh<B> {
     ) -> Result<(), PublishError> {
         let (size, rate) =
             ((note.clone(), B::block_len(bytes)), self.multicast.around.congestion.uplink_rate());
-        self.producer
-            .draft(height, size, &self.multicast.config, &self.multicast.around, rate)
-            .map(drop)
+        self.producer.draft(height, size, &self.multicast.config, &self.multicast.around, rate)?;
+        self.check_leader(height)
     }
 
     /// The highest height up to this one that is listed, reached or being signed, or else the one below the chain's first.
@@ -167,6 +167,7 @@ impl<B: Backend> Mesh<B> {
             &self.multicast.around,
             rate,
         )?;
+        self.check_leader(height)?;
         let task =
             self.producer.sign_rival(draft, bytes, (&self.table, &self.multicast.transfers))?;
         self.multicast.out.tasks.push_front(task);

@@ -49,15 +49,14 @@ impl<B: Backend> Mesh<B> {
         }
     }
 
-    /// The reason to give if the judge has put off headers at some of these heights.
+    /// The reason to give if headers wait for their leaders, or the judge has put off those at some of these heights.
     fn awaits_verdicts(&self, heights: impl IntoIterator<Item = Height>) -> Option<NotReady> {
         let Mesh { table, gate, .. } = self;
         let put_off = heights
             .into_iter()
             .filter(|&height| table.lacks(height) && gate.awaits_verdict(height, table));
-        Some(put_off.count())
-            .filter(|&count| count > 0)
-            .map(|waiting| NotReady::Verdicts { waiting })
+        let waiting = put_off.count();
+        self.awaits_leader().or((waiting > 0).then_some(NotReady::Verdicts { waiting }))
     }
 
     /// Whether the node has caught up since its start. Only then do others that have count its word.

@@ -35,6 +35,7 @@ impl<B: Backend> Mesh<B> {
             around,
             around.congestion.uplink_rate(),
         )?;
+        self.check_leader(height)?;
         self.producer.check_height(height, &self.table)?;
         self.producer.streams.open(height, note)
     }
@@ -198,6 +199,6 @@ impl<B: Backend> Mesh<B> {
                 && !self.producer.is_signing(height)
                 && (table.stream(height).is_some() || self.gate.may_stream(segment, table))
         };
-        is_news && segment.fields().fits(table.roster())
+        is_news && table.fits(segment)
     }
 }

@@ -116,12 +116,8 @@ fn a_node_pulls_for_a_neighbour_only_while_it_is_pulled_from_and_only_a_few_bloc
     let headers = [1, 2, 3].map(|height| header(height, 1000));
     for header in &headers {
         node.hear(0, node.flooded(peer(5), header.name()));
-        let taken = node.searches.handle_offer::<Ristretto>(
-            &node.multicast.config,
-            (2, true),
-            0,
-            header.clone(),
-        );
+        let taken =
+            node.searches.handle_offer::<Ristretto>(&node.table, (2, true), 0, header.clone());
         assert!(matches!(taken, Ok(Some(_))));
     }
     assert_eq!(node.run(0).1, [0; 0]);
@@ -140,14 +136,14 @@ fn neighbours_that_take_all_places_for_relays_leave_each_other_one_a_block() {
     for (height, slot) in (1..).zip((0..6).flat_map(|slot| [slot; MAX_RELAYED_FOR_ONE])) {
         let (header, id) = (header(height, 1000), peer(slot));
         let (query, holder) = (node.flooded(id, header.name()), if slot < 4 { slot } else { 6 });
-        let Node { searches, multicast: Multicast { config, .. }, .. } = &mut node;
+        let Node { searches, table, multicast: Multicast { config, .. }, .. } = &mut node;
         assert!(
             searches
                 .handle_query::<Ristretto>(at(0), config, Sender { slot, id }, query, false)
                 .is_ok()
         );
         assert!(
-            searches.handle_offer::<Ristretto>(config, (holder, true), 0, header.clone()).is_ok()
+            searches.handle_offer::<Ristretto>(table, (holder, true), 0, header.clone()).is_ok()
         );
         searches.handle_feedback(at(0), slot, header.height(), header.tag());
     }
@@ -164,9 +160,9 @@ fn a_node_pulls_from_a_neighbour_that_seeks_the_block_too_but_not_from_one_that_
         let flood = signer.and_then(|signer| node.flooded(signer, header.name()).flood);
         assert!(node.hear(0, Query { name: header.name(), flood }));
         for (slot, hops) in [(2, 0), (0, 1)] {
-            let (config, header) = (&node.multicast.config, header.clone());
+            let (table, header) = (&node.table, header.clone());
             assert!(
-                node.searches.handle_offer::<Ristretto>(config, (slot, true), hops, header).is_ok()
+                node.searches.handle_offer::<Ristretto>(table, (slot, true), hops, header).is_ok()
             );
         }
         node.run(10).1
@@ -236,11 +232,7 @@ fn an_offered_header_with_a_false_signature_is_a_forgery() {
     let mut bytes = header.as_bytes().to_vec();
     *bytes.last_mut().unwrap() ^= 1;
     let forged = SignedHeader::parse(&bytes).unwrap();
-    assert!(
-        node.searches
-            .handle_offer::<Ristretto>(&node.multicast.config, (2, true), 0, forged)
-            .is_err()
-    );
+    assert!(node.searches.handle_offer::<Ristretto>(&node.table, (2, true), 0, forged).is_err());
 }
 
 /// A forgery shows whether a signature was checked.

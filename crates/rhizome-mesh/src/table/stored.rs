@@ -49,17 +49,17 @@ impl Table {
 
     /// Whether an inherited block is stored, and the roster admits it.
     pub fn offers(&self, block: &Heirloom) -> bool {
-        !block.is_lost && block.header.fields().fits(&self.roster)
+        !block.is_lost && self.fits(&block.header)
     }
 
     /// Whether this node has inherited a rival of the block that it has delivered at a height. With an old disk it cannot
     /// tell which of them it has vouched for.
     pub fn is_contested(&self, height: Height) -> bool {
         self.listed(height).filter(|entry| entry.is_delivered).is_some_and(|entry| {
-            self.inherited.at(height).iter().any(|block| {
-                block.header.hash() != entry.header.hash()
-                    && block.header.fields().fits(&self.roster)
-            })
+            self.inherited
+                .at(height)
+                .iter()
+                .any(|block| block.header.hash() != entry.header.hash() && self.fits(&block.header))
         })
     }
 

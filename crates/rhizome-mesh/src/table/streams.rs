@@ -88,7 +88,7 @@ impl Table {
         let stream = self.stream(header.height())?;
         let (key, id) = (key_of(&stream.header), stream.attempt()?.id);
         // A header that is sought by hash may be signed by anybody, in the producer's name.
-        if !header.fields().fits(&self.roster) {
+        if !self.fits(header) {
             return None;
         }
         let has_own_entry = !header.is_segment() && self.entries.contains_key(&key_of(header));

@@ -60,7 +60,7 @@ const MAX_FORESTS: usize = 32;
 /// The most forests that are tended because of a block, and not because its producer is expected.
 const MAX_UNEXPECTED: usize = MAX_FORESTS / 4;
 /// While blocks may be small, so many of the next producers have a forest for those.
-const MAX_EXPECTED: usize = MAX_FORESTS - MAX_UNEXPECTED;
+pub const MAX_EXPECTED: usize = MAX_FORESTS - MAX_UNEXPECTED;
 /// A block of this many bytes is worth the adverts for its producer's forest for as long as it is
 /// live, in case more follow.
 const LARGE_BLOCK: usize = 3 << 20;
@@ -89,6 +89,8 @@ pub struct Trees {
     links: Slots<LinkCost>,
     /// The producers that the host has named, if it names any.
     named: Vec<PeerId>,
+    /// The coming leaders, if the roster leaves the schedule to the host.
+    leaders: Option<Vec<PeerId>>,
     /// The height of the last live block, from which the next producers follow if there is no position.
     current_height: Option<Height>,
     /// The producers that were expected at the last review.
@@ -110,6 +112,7 @@ impl Trees {
             forests: BTreeMap::new(),
             links: Slots::default(),
             named: Vec::new(),
+            leaders: None,
             current_height: None,
             expected: Vec::new(),
             reviewed_at: Time::ZERO,
@@ -230,6 +233,22 @@ impl Trees {
         self.named = producers.take(MAX_EXPECTED).collect();
     }
 
+    /// The producers that the host [expects](Self::expect).
+    pub fn named(&self) -> &[PeerId] {
+        &self.named
+    }
+
+    /// Sets the leaders after the [height](Self::height), soonest first, or `None` if the roster knows them.
+    pub fn set_leaders(&mut self, leaders: Option<Vec<PeerId>>) {
+        self.leaders = leaders;
+    }
+
+    /// The height that the upcoming producers follow: the consensus `position`, or failing that the last live
+    /// block's height, or else the `newest` known height.
+    pub fn height(&self, position: Option<Height>, newest: Height) -> Height {
+        position.or(self.current_height).unwrap_or(newest)
+    }
+
     /// Tends a producer's forest, or starts one in place of the stalest. Returns whether it was
     /// started.
     fn tend(&mut self, now: Time, until: Time, config: &Config, id: ForestId) -> bool {
@@ -251,8 +270,7 @@ impl Trees {
     }
 
     /// Starts forests for the upcoming producers, and chooses parents again in each forest that is
-    /// due. Who is upcoming follows from the consensus `position`, or failing that from the last
-    /// live block's height, or else from the `newest` known height. `range` gives the one-way delay
+    /// due. Who is upcoming follows from the [height](Self::height). `range` gives the one-way delay
     /// straight to a producer.
     pub fn review(
         &mut self,
@@ -270,9 +288,10 @@ impl Trees {
             }
         }
         let mut review = Reviewed::default();
-        let height = position.or(self.current_height).unwrap_or(newest);
+        let height = self.height(position, newest);
         let (mut expected, large) = if self.named.is_empty() {
-            (config.roster.upcoming(height.0, MAX_EXPECTED), config.tuning.warm_producers)
+            let scheduled = || config.roster.upcoming(height.0, MAX_EXPECTED);
+            (self.leaders.clone().unwrap_or_else(scheduled), config.tuning.warm_producers)
         } else {
             (self.named.clone(), MAX_FORESTS / 2)
         };

@@ -135,7 +135,7 @@ pub async fn answer(
 }
 
 /// Reads the body as JSON whatever its content type, so that a plain `curl -d` will do.
-fn parse<T: DeserializeOwned>(Body(body): Body) -> Result<T, Refusal> {
+pub fn parse<T: DeserializeOwned>(Body(body): Body) -> Result<T, Refusal> {
     serde_json::from_slice(&body.bytes).map_err(|error| bad_body(error.to_string()))
 }
 

@@ -19,12 +19,14 @@ pub enum Schedule {
         /// Heights in one turn.
         length: u64,
     },
+    /// Each node's host names each height's leader. The roster does not know those, so by itself it reads as [`Any`](Self::Any).
+    Given,
 }
 
 /// Several producers are in office at once, and nothing says which of them may sign a height.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "several producers are in office at once, so the roster needs `schedule = {{ turns = {{ length = 1 }} }}` at its top, or `schedule = \"any\"`, which lets each take the others' heights; a chain that has run without the line needs \"any\""
+    "several producers are in office at once, so the roster needs `schedule = {{ turns = {{ length = 1 }} }}` at its top, or `schedule = \"given\"` if the chain names its leaders, or `schedule = \"any\"`, which lets each take the others' heights; a chain that has run without the line needs \"any\""
 )]
 pub struct NoSchedule;
 

@@ -136,6 +136,9 @@ impl PublishError {
         match why {
             Refused::Taken { hash } => PublishError::Conflict { hash },
             Refused::NotProducer => PublishError::NotProducer,
+            Refused::NoLeader => {
+                PublishError::NotReady(rhizome_mesh::NotReady::NoLeader { height }.into())
+            }
             Refused::Empty => PublishError::Empty,
             Refused::LongNote => PublishError::LongNote,
             Refused::TooLarge => PublishError::TooLarge { max: roster.max_block_size() },
