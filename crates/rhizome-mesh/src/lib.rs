@@ -84,8 +84,8 @@ pub use rhizome_multicast::uplink::{Outgoing, Transmit};
 pub use rhizome_overlay::{
     AddressError, ChangeKind, Edit, Finality, FinalityError, Genesis, Identity, KeyFileError,
     Member, MemberAddress, MemberChange, MemberFault, MemberName, NameError, NoSchedule, Pin,
-    Place, Positions, PublicKey, Roster, RosterError, Schedule, SignerKey, SlotClock, Standing,
-    SuccessionError, Votes, WithoutPosition, WitnessSet,
+    Place, Positions, PublicKey, Roster, RosterError, Schedule, SiftedEntry, SignerKey, SlotClock,
+    Standing, SuccessionError, Votes, WithoutPosition, WitnessSet,
 };
 pub use rhizome_wire::header::{Header, Hub, SignedHeader, Stream};
 pub use rhizome_wire::manifest::Manifest;

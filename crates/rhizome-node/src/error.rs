@@ -80,6 +80,16 @@ pub enum ReloadError {
     /// The roster that was given is invalid.
     #[error(transparent)]
     Roster(#[from] RosterError),
+    /// The roster is older than the one in force, or a client has given two rosters one [number](crate::Roster::with_number).
+    #[error(
+        "the roster in force has the number {in_force}, and this other one has {given}; a roster that replaces it needs a higher `number`, unless the operator runs `rhizome reload --replace`"
+    )]
+    Older {
+        /// The number of the roster that was refused, or 0 if it has none.
+        given: u64,
+        /// The number of the roster in force.
+        in_force: u64,
+    },
     /// The roster could not be saved, so a restart would lose it.
     #[error("cannot save the roster, so the present one stays: {0}")]
     Disk(io::Error),

@@ -70,15 +70,16 @@ pub use error::{BlockError, ConfigError, LiftError, ReloadError, StartError};
 pub use evidence::{Case, CaseError};
 pub use introduction::{Challenge, Ends, Introduction};
 pub use layout::{LaidOutNode, Layout, LayoutError, NodePlan, write_key_file};
-pub use membership::ReloadOptions;
+pub use membership::{ReloadOptions, RosterEdits};
 pub use node::{Deliveries, Node};
 pub use prometheus_client;
 pub use rhizome_mesh::votes::{MAX_COMMITTEE, MAX_VOTE_LEN, Topic, Vote, VoteError};
 pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, ChangeKind, Edit, EpochStatus, Equivocation,
-    EvidenceError, Genesis, Header, Height, Identity, Judge, Member, MemberAddress, MemberChange,
-    MemberFault, MemberName, NameError, PeerStatus, Pin, Positions, PublicKey, Roster, RosterError,
-    LeadersError, MAX_LEADERS, Schedule, SignedHeader, SignerKey, SlotClock, Standing, WitnessSet,
+    EvidenceError, Genesis, Header, Height, Identity, Judge, LeadersError, MAX_LEADERS, Member,
+    MemberAddress, MemberChange, MemberFault, MemberName, NameError, PeerStatus, Pin, Positions,
+    PublicKey, Roster, RosterError, Schedule, SiftedEntry, SignedHeader, SignerKey, SlotClock,
+    Standing, WitnessSet,
 };
 use rhizome_store as store;
 pub use rhizome_trace::Trace;

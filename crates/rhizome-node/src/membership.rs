@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::thread;
 
 use bytes::Bytes;
-use rhizome_mesh::{Pin, Roster};
+use rhizome_mesh::{Pin, Roster, RosterError, SiftedEntry};
 use serde::Deserialize;
 use tokio::sync::oneshot;
 use tracing::error;
@@ -23,10 +23,19 @@ pub struct ReloadOptions {
     /// Takes the roster even if it [disowns](crate::ConfigError::Disowning) blocks. Nodes that lack those report gaps.
     pub disown: bool,
     // `rhizome reload` says why this is off.
-    /// A reload takes the roster file even in place of a roster that was [given](Node::give_roster).
+    /// A reload takes the roster file even in place of a roster that was [given](Node::give_roster), or has a higher number.
     pub replace: bool,
     /// Only says what would change, or why the roster would be refused.
     pub dry_run: bool,
+}
+
+/// What a node does to a roster that a client [gives](Node::give_roster_as) it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RosterEdits {
+    /// [Sifts](Roster::sift_next) the entries, with this seed for the newcomers' salts.
+    pub sift_with: Option<[u8; 32]>,
+    /// Gives the roster this [number](Roster::with_number), in place of any in its text.
+    pub number: Option<u64>,
 }
 
 const DISOWNING: ReloadOptions = ReloadOptions { disown: true, replace: false, dry_run: false };
@@ -90,12 +99,32 @@ impl Node {
         toml: impl Into<Bytes>,
         options: ReloadOptions,
     ) -> Result<Reloaded, ReloadError> {
+        Ok(self.give_roster_as(toml, RosterEdits::default(), options).await?.0)
+    }
+
+    /// Like [`give_roster`](Self::give_roster), after these edits. It also returns the entries that sifting has found bad.
+    pub async fn give_roster_as(
+        &self,
+        toml: impl Into<Bytes>,
+        edits: RosterEdits,
+        options: ReloadOptions,
+    ) -> Result<(Reloaded, Vec<SiftedEntry>), ReloadError> {
         let (toml, one_at_a_time) = (toml.into(), self.0.roster_files.lock().await);
-        let files = one_at_a_time.clone().ok_or(ReloadError::NoFile)?;
-        let roster = aside(move || Roster::from_bytes(&toml)).await??;
+        let (files, last) = (one_at_a_time.clone().ok_or(ReloadError::NoFile)?, self.roster());
+        let read = move || {
+            let (roster, sifted) = match edits.sift_with {
+                Some(seed) => last.sift_next(&toml, seed)?,
+                None => (Roster::from_bytes(&toml)?, Vec::new()),
+            };
+            Ok::<_, RosterError>((
+                edits.number.into_iter().fold(roster, Roster::with_number),
+                sifted,
+            ))
+        };
+        let (roster, sifted) = aside(read).await??;
         // A refusal is the caller's alone to hear of. Unlike a bad file, it leaves nothing for the next start to trip on.
-        self.apply(Change { roster: Some(roster), pins: None, given: Given::Save(files) }, options)
-            .await
+        let change = Change { roster: Some(roster), pins: None, given: Given::Save(files) };
+        Ok((self.apply(change, options).await?, sifted))
     }
 
     /// Changes to another roster of the same network. Blocks go on flowing, and cut-offs stay with
@@ -149,6 +178,9 @@ impl Node {
     ) -> Result<Reloaded, ReloadError> {
         let (transport, shared) = (&self.0.transport, Arc::clone(&self.0.shared));
         let tried = transport.try_peers(roster.clone(), pins.clone()).await?;
+        if let Some(next) = &roster {
+            check_number(&self.roster(), next, &given, options)?;
+        }
         self.check(roster.clone(), pins.clone(), options.disown).await?;
         if options.dry_run {
             if let Given::Save(files) = given {
@@ -198,6 +230,29 @@ impl Node {
             self.0.transport.ask(check).await.map_err(rhizome_transport::ReloadError::from)??;
         Ok(crate::confirmability::check(&next, self.0.insists_on_copies)?)
     }
+}
+
+/// An operator's edit of one address keeps the number. Two rosters with one number from a client are a mistake, as are
+/// two clients.
+fn check_number(
+    last: &Roster,
+    next: &Roster,
+    given: &Given,
+    options: ReloadOptions,
+) -> Result<(), ReloadError> {
+    let is_older = next.number() < last.number();
+    let is_refused = if let Given::Save(_) = given {
+        is_older
+            || (last.number() > 0
+                && next.number() == last.number()
+                && next.digest() != last.digest())
+    } else {
+        is_older && !options.replace
+    };
+    if is_refused {
+        return Err(ReloadError::Older { given: next.number(), in_force: last.number() });
+    }
+    Ok(())
 }
 
 fn save_given_roster(

@@ -21,6 +21,6 @@ pub use overlay::{
 pub use roster::{
     AddressError, ChangeKind, Committee, Digest, Edit, Finality, FinalityError, Genesis, Keepers,
     Member, MemberAddress, MemberChange, MemberFault, MemberName, NameError, NoSchedule, Place,
-    Positions, Roster, RosterError, Schedule, SignerKey, SlotClock, Stakes, Standing,
+    Positions, Roster, RosterError, Schedule, SiftedEntry, SignerKey, SlotClock, Stakes, Standing,
     SuccessionError, Terms, Votes, WithoutPosition, WitnessSet,
 };

@@ -171,6 +171,9 @@ impl From<ReloadError> for Refusal {
             ReloadError::Config(ConfigError::EditedFile) => {
                 Self::new(StatusCode::UNPROCESSABLE_ENTITY, "edited_file", error)
             }
+            ReloadError::Older { in_force, .. } => {
+                Self::new(StatusCode::CONFLICT, "older_roster", error).with("number", in_force)
+            }
             ReloadError::Disk(_) => Self::new(StatusCode::INSUFFICIENT_STORAGE, "disk", error),
             ReloadError::InDoubt(_) => {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, "in_doubt", error)

@@ -9,6 +9,7 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
@@ -17,12 +18,33 @@ use super::blocks::{SYNC_PATIENCE, bad_query};
 use super::error::Refusal;
 use super::upload::{Upload, too_large};
 use crate::membership::aside;
-use crate::{ReloadOptions, Reloaded, Roster, Stopped};
+use crate::{ReloadOptions, Reloaded, Roster, RosterEdits, SiftedEntry, Stopped};
 
 /// Room for 10,000 producers at the usual MTU, or for the most members that a roster can have.
 const MAX_BYTES: usize = 32 << 20;
 
 type Options = Result<Query<ReloadOptions>, QueryRejection>;
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PutOptions {
+    dry_run: bool,
+    disown: bool,
+    sift: bool,
+    seed: Option<Seed>,
+    number: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct Seed(#[serde(with = "hex")] [u8; 32]);
+
+#[derive(Serialize)]
+pub struct Taken {
+    #[serde(flatten)]
+    reloaded: Reloaded,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sifted: Option<Vec<SiftedEntry>>,
+}
 
 #[derive(Default)]
 pub struct Rosters {
@@ -43,12 +65,18 @@ pub async fn get(State(context): Ctx) -> Result<impl IntoResponse, Refusal> {
 
 pub async fn put(
     State(context): Ctx,
-    options: Options,
+    options: Result<Query<PutOptions>, QueryRejection>,
     headers: HeaderMap,
     body: Body,
-) -> Result<Json<Reloaded>, Refusal> {
+) -> Result<Json<Taken>, Refusal> {
     let upload = Upload::read(&context.budget.uploads, &headers, body, MAX_BYTES).await?;
-    let Query(options) = options.map_err(bad_query)?;
+    let Query(PutOptions { dry_run, disown, sift, seed, number }) = options.map_err(bad_query)?;
+    if sift != seed.is_some() {
+        let message = "`sift=true` and `seed` go together; the seed is 64 hex digits, the same at every node, and drawn after the entries were final";
+        return Err(Refusal::new(StatusCode::BAD_REQUEST, "bad_query", message));
+    }
+    let edits = RosterEdits { sift_with: seed.map(|Seed(seed)| seed), number };
+    let options = ReloadOptions { dry_run, disown, replace: false };
     let Upload { bytes, room } = upload.ok_or_else(|| too_large("a roster", MAX_BYTES))?;
     let change = async {
         let (turn, node) =
@@ -57,7 +85,8 @@ pub async fn put(
         tokio::spawn(async move {
             let _held = (turn, room);
             check_shape(bytes.clone()).await?;
-            Ok::<_, Refusal>(node.give_roster(bytes, options).await?)
+            let (reloaded, sifted) = node.give_roster_as(bytes, edits, options).await?;
+            Ok::<_, Refusal>(Taken { reloaded, sifted: sift.then_some(sifted) })
         })
         .await
     };

@@ -80,7 +80,7 @@ fn is_usable(key: &PublicKey) -> bool {
     VerifyingKey::from_bytes(key).is_ok_and(|key| !key.is_weak())
 }
 
-fn default_stake() -> u64 {
+pub(super) fn default_stake() -> u64 {
     Member::DEFAULT_STAKE
 }
 

@@ -56,6 +56,12 @@ pub(super) fn split(text: &str) -> Vec<Part> {
     group(sections(text))
 }
 
+/// Like [`split`], but the first part has no `[[member]]`.
+pub(super) fn split_off_entries(text: &str) -> Vec<Part> {
+    let in_place_of_entry = Section { span: 0..0, kind: Kind::Entry, weight: 0 };
+    group([in_place_of_entry].into_iter().chain(sections(text)))
+}
+
 fn group(sections: impl Iterator<Item = Section>) -> Vec<Part> {
     let (mut parts, mut entries) = (Vec::new(), 0);
     for Section { span, kind, weight } in sections {
@@ -116,12 +122,18 @@ impl Kind {
 
 impl Part {
     pub fn parse<T: DeserializeOwned>(&self, text: &str) -> Result<T, RosterError> {
+        self.try_parse(text).map_err(|(offset, message)| {
+            RosterError::Syntax(format!("line {}: {message}", line_at(text.as_bytes(), offset)))
+        })
+    }
+
+    /// An error is an offset in the file and a message. Counting lines for each of thousands would take minutes.
+    pub fn try_parse<T: DeserializeOwned>(&self, text: &str) -> Result<T, (usize, String)> {
         let joined = String::from_iter(self.spans.iter().map(|span| &text[span.clone()]));
         toml::from_str(&joined).map_err(|error| {
             let offset = self.offset_in_file(error.span().map_or(0, |span| span.start));
             // The message may quote an unknown field, and ends up in terminals.
-            let message = format!("{:.400}", error.message()).replace(name::is_control, " ");
-            RosterError::Syntax(format!("line {}: {message}", line_at(text.as_bytes(), offset)))
+            (offset, format!("{:.400}", error.message()).replace(name::is_control, " "))
         })
     }
 

@@ -29,6 +29,7 @@ mod hosts;
 mod http;
 mod impostors;
 mod large;
+mod leaders;
 mod limits;
 #[cfg(feature = "lab")]
 mod machines;

@@ -293,3 +293,77 @@ fn a_dry_run_fails_as_the_real_call_does_while_the_roster_file_is_missing() {
     assert_ne!(real.status, 200);
     assert_eq!((dry.status, dry.json()), (real.status, real.json()));
 }
+
+#[test]
+fn a_roster_never_replaces_one_with_a_higher_number_unless_the_operator_says_so() {
+    let (mut network, members) = started(4, 4);
+    let (node, first) = (&mut network.nodes[1], all(&members));
+    let numbered = |number| first.clone().with_horizon(9.try_into().unwrap()).with_number(number);
+    assert_eq!(put(node, "?number=7", numbered(0).to_toml()).status, 200);
+    assert_eq!(after_restart(node), numbered(7));
+    assert_eq!(put(node, "", numbered(7).to_toml()).status, 200);
+    for (query, older) in [
+        ("", numbered(6)),
+        ("", numbered(0)),
+        ("?dry_run=true", numbered(6)),
+        ("?number=7", first.clone()),
+    ] {
+        assert_eq!(
+            put(node, query, older.to_toml()).assert_error(409, "older_roster")["number"],
+            7
+        );
+    }
+    put(node, "?number=-1", first.to_toml()).assert_error(400, "bad_query");
+    assert_eq!(in_force(node), numbered(7));
+
+    text(&mut client(node, &["reload", "--replace"]));
+    assert_eq!(in_force(node), first);
+    reload(node, &numbered(3));
+    reload(node, &first.clone().with_number(3));
+    fs::write(roster_file(node), numbered(2).to_toml()).unwrap();
+    node.request("POST", "/v1/roster/reload", &[], b"").assert_error(409, "older_roster");
+}
+
+#[test]
+fn sifting_takes_the_good_entries_and_keeps_a_producer_whose_entry_has_gone_bad() {
+    let (network, members) = started(7, 4);
+    network.spread([1]);
+    let entries = [
+        members[0].to_toml().replace("generators = \"", "stake = 2\ngenerators = \"x"),
+        members[1].to_toml(),
+        members[2].to_toml(),
+        Member { address: members[3].address.clone(), ..members[4].clone() }.to_toml(),
+        members[3].to_toml(),
+        "[[member]]\nkey = 5\n".to_owned(),
+        Member { stake: 0, ..members[5].clone() }.to_toml(),
+    ];
+    let body = format!("network = \"test\"\nmax_block_size = {}\n{}", 1 << 20, entries.concat());
+    let (node, query) =
+        (&network.nodes[1], format!("?sift=true&seed={}&number=1", "ab".repeat(32)));
+    put(node, "", &body).assert_error(422, "bad_roster");
+    for bad in ["?sift=true", "?sift=true&seed=ab", &query.replace("sift=true&", "")] {
+        put(node, bad, &body).assert_error(400, "bad_query");
+    }
+    put(node, &query, body.replace("key = 5", "key = [")).assert_error(422, "bad_roster");
+
+    let taken = put(node, &query, &body).json();
+    let sifted = taken["sifted"].as_array().unwrap().iter();
+    let found = Vec::from_iter(
+        sifted.map(|entry| json!([entry["index"], entry["key"], entry["is_member"]])),
+    );
+    assert_eq!(
+        json!(found),
+        json!([[0, members[0].key, true], [3, members[4].key, false], [5, null, false]])
+    );
+    assert_eq!(taken["sifted"][1]["error"], "`address` is the same as that of member 4");
+    assert_eq!((&taken["members"], &taken["disowned"]), (&json!(5), &json!(0)));
+    let roster = in_force(node);
+    let entry = |index: usize| roster.member(roster.find(&members[index].key).unwrap());
+    assert_eq!(*entry(0), Member { stake: 2, ..members[0].clone() });
+    assert_ne!(entry(5).salt, members[5].salt);
+    for node in &network.nodes[..4] {
+        assert_eq!(put(node, &query, &body).json()["roster"], roster.digest());
+    }
+    network.nodes[0].publish(2, b"a block");
+    node.await_bytes(2, b"a block");
+}
