@@ -20,8 +20,9 @@ use parking_lot::{Condvar, Mutex};
 use rhizome_mesh::{BlockName, Height};
 
 use super::BLOCKS;
-use super::disk::{Disk, Pending, Writable, Written};
+use super::disk::{Disk, Writable, Written};
 use super::record::Header;
+use super::syncs::{Namings, Pending};
 
 /// Manifests come to about 3 % of a block, and a small block has just one.
 fn max_file_len(size: usize) -> usize {
@@ -57,10 +58,10 @@ pub struct Draft {
 
 impl Draft {
     /// Begins to sync the directory, while the block is still arriving.
-    pub fn create(disk: &Arc<dyn Disk>, name: &str) -> io::Result<Self> {
-        let (file, directory) = (disk.open(name)?.into(), disk.clone());
-        let naming = Pending::start(&**disk, move || directory.sync_dir(BLOCKS));
-        Ok(Self { file, naming, early: Pending::Done(Ok(())), parts: Vec::new(), len: 0 })
+    pub fn create(disk: &Arc<dyn Disk>, namings: &Namings, name: &str) -> io::Result<Self> {
+        let file = disk.open(name)?.into();
+        let naming = namings.start(disk);
+        Ok(Self { file, naming, early: Pending::default(), parts: Vec::new(), len: 0 })
     }
 
     /// Adds chunks that may be the block's, unless there is one for their offset. If they stay in

@@ -7,7 +7,6 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::slice;
-use std::thread::{self, JoinHandle};
 
 use parking_lot::Mutex;
 use tracing::warn;
@@ -79,6 +78,11 @@ pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
+/// The same error, for another caller.
+pub fn copy_of(error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), error.to_string())
+}
+
 /// An open file.
 pub trait Writable: Send + Sync {
     /// Writes all of `bytes`, growing the file if needed.
@@ -100,40 +104,6 @@ pub enum Written {
     ToCache,
     /// That sync has little left to do.
     ToDevice,
-}
-
-/// A sync that nobody waits for yet.
-pub enum Pending {
-    Running(JoinHandle<io::Result<()>>),
-    Done(io::Result<()>),
-}
-
-impl Pending {
-    /// Without a thread to be had, it syncs on the spot.
-    pub fn start(
-        disk: &dyn Disk,
-        sync: impl Fn() -> io::Result<()> + Clone + Send + 'static,
-    ) -> Self {
-        let spawn = || thread::Builder::new().name("sync".into()).spawn(sync.clone()).ok();
-        disk.allows_threads()
-            .then(spawn)
-            .flatten()
-            .map_or_else(|| Self::Done(sync()), Self::Running)
-    }
-
-    pub fn is_running(&self) -> bool {
-        matches!(self, Self::Running(thread) if !thread.is_finished())
-    }
-
-    /// Waits for the sync's result, which is given only once.
-    pub fn finish(&mut self) -> io::Result<()> {
-        match std::mem::replace(self, Self::Done(Ok(()))) {
-            Self::Running(thread) => {
-                thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))
-            }
-            Self::Done(result) => result,
-        }
-    }
 }
 
 /// A directory of the real file system.

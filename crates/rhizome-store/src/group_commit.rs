@@ -8,6 +8,7 @@ use std::{io, mem};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use super::disk::copy_of;
 use super::ledger::Ledger;
 use super::record::{Fact, Record};
 
@@ -78,22 +79,18 @@ impl GroupCommit {
             let result = MutexGuard::unlocked(&mut state, || flush(records));
             if let Err(error) = &result {
                 // What was staged meanwhile follows from the records that failed.
-                mem::take(&mut state.next).get_or_init(|| Err(copy(error)));
+                mem::take(&mut state.next).get_or_init(|| Err(copy_of(error)));
                 state.staged = Staged { ledger: durable.lock().clone(), records: Vec::new() };
             }
             state.flushing = None;
             self.flushed.notify_all();
             result
         });
-        result.as_ref().map(|()| decision).map_err(copy)
+        result.as_ref().map(|()| decision).map_err(copy_of)
     }
 
     #[cfg(test)]
     pub fn waiting_records(&self) -> usize {
         self.state.lock().staged.records.len()
     }
-}
-
-fn copy(error: &io::Error) -> io::Error {
-    io::Error::new(error.kind(), error.to_string())
 }

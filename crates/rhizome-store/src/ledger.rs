@@ -19,8 +19,10 @@ use crate::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 /// At a block every two seconds, an hour of a relay's log and 40 minutes of a producer's.
 pub const RECORDS_KEPT: u64 = 4096;
 
-/// Each new record costs a look at about this many of those that are older than the history.
-const SWEPT_FOR_A_RECORD: u64 = 256;
+/// Up to so many records that are older than the history are swept for each new one.
+const FEW_OLD_RECORDS: u64 = 256;
+/// Of more, each new record costs a look at no more than this many.
+const SWEPT_FOR_A_RECORD: u64 = 16;
 
 /// The most rivals of one height. The mesh bounds those of all heights.
 const MAX_RIVALS: usize = 32;
@@ -297,7 +299,8 @@ impl Ledger {
         self.insert(record);
         // A fast chain keeps thousands of old records in force, and going through them for each new one would slow it.
         let old = self.records.len().saturating_sub(self.history as usize) as u64;
-        let is_due = self.last().index.is_multiple_of(1 + old / SWEPT_FOR_A_RECORD);
+        let period = (old / SWEPT_FOR_A_RECORD).next_power_of_two();
+        let is_due = old < FEW_OLD_RECORDS || self.last().index.is_multiple_of(period);
         if is_due || self.records.len() > self.most_records() {
             self.forget_old();
         }

@@ -38,6 +38,7 @@ mod abandoned;
 mod blocks;
 mod changes;
 mod claims;
+mod crew;
 mod disk;
 mod disowned;
 mod entry;
@@ -64,11 +65,13 @@ mod segments;
 mod set_aside;
 mod side_files;
 mod spare_names;
+mod syncs;
 #[cfg(test)]
 mod tests;
 #[cfg(all(fuzzing, not(test)))]
 #[allow(unused, reason = "the fuzz target needs only some of it")]
 pub mod tests;
+mod turn;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -83,6 +86,7 @@ use tracing::{error, warn};
 
 use self::blocks::{Draft, Drafts};
 pub use self::claims::MAX_CLAIMS_LEN;
+pub use self::crew::{Crew, Ending};
 use self::disk::NEW;
 pub use self::disk::{Directory, Disk, Writable, Written};
 pub use self::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
@@ -100,6 +104,8 @@ use self::record::Record;
 pub use self::record::{Fact, Header, Label, Segment, Start};
 use self::reserve::Reserve;
 use self::segments::Segments;
+use self::syncs::Namings;
+pub use self::turn::{Turn, Turns};
 
 /// The most copies of blocks that an earlier format has left beside the window.
 pub const MAX_EXTRA_BLOCKS: usize = set_aside::PLACES;
@@ -138,6 +144,7 @@ pub struct Store {
     /// The key of this node's checksums.
     owner: [u8; 32],
     drafts: Drafts,
+    namings: Namings,
     newest: Newest,
     parts: KnownParts,
     commits: GroupCommit,
@@ -212,6 +219,7 @@ impl Store {
             disk: Arc::new(disk),
             owner: label.owner(),
             drafts: Drafts::default(),
+            namings: Namings::default(),
             newest: Newest::default(),
             parts: KnownParts::default(),
             commits: GroupCommit::new(ledger.clone()),
@@ -354,6 +362,12 @@ impl Store {
     /// It refuses a second header for a height, whatever the caller believes. After an error, see
     /// [`Self::may_have_signed`].
     pub fn sign(&self, header: &Header, bytes: &Bytes) -> io::Result<()> {
+        self.sign_in_turn(header, bytes, Turn::default())
+    }
+
+    /// Like [`Self::sign`], beside other such calls. Their files' syncs overlap, and their records enter the log in the
+    /// order of their turns, so no loss of power keeps a later one without an earlier. No earlier turn may be for this height.
+    pub fn sign_in_turn(&self, header: &Header, bytes: &Bytes, turn: Turn) -> io::Result<()> {
         let height = header.height;
         let check = |ledger: &Ledger| {
             ledger
@@ -370,7 +384,10 @@ impl Store {
                 })?;
                 self.unsound.lock().remove(&height);
             }
+            turn.wait();
             let recorded = self.commit(|staged| {
+                // The next record cannot be staged before this closure has returned.
+                drop(turn);
                 if check(staged.ledger())? {
                     staged.push(Fact::Signed(header.clone()));
                 }
@@ -451,7 +468,7 @@ impl Store {
         let (new, _reserve) = (format!("{name}{NEW}"), self.reserve.keep(&*self.disk)?);
         self.disk.remove(&new)?;
         let replace = || {
-            Draft::create(&self.disk, &new)
+            Draft::create(&self.disk, &self.namings, &new)
                 .and_then(|mut draft| draft.finish(header, chunks, manifests))
                 .and_then(|()| self.disk.rename(&new, name))
                 .inspect_err(|_| drop(self.disk.remove(&new)))
@@ -460,7 +477,7 @@ impl Store {
             Err(error) if disk::is_full(&error) && blocks::is_wrong(&*self.disk, name, header) => {
                 // Another writer may take space that is given up. A single chunk makes the shortest file.
                 let whole = [chunks.concat().into()];
-                let overwritten = Draft::create(&self.disk, name)
+                let overwritten = Draft::create(&self.disk, &self.namings, name)
                     .and_then(|mut draft| draft.finish(header, &whole, manifests));
                 // A file system that copies on write has room only once the file is gone.
                 overwritten.or_else(|_| self.disk.remove(name).and_then(|()| replace()))?;
@@ -483,11 +500,16 @@ impl Store {
         Ok(())
     }
 
+    /// Whether [`Self::tidy`] would have to wait for another thread.
+    pub fn is_log_busy(&self) -> bool {
+        self.log.is_locked()
+    }
+
     /// Tests whether a block of `len` bytes could be stored now.
     pub fn probe(&self, len: usize) -> io::Result<()> {
         self.tidy()?;
         let (name, _reserve) = (format!("{BLOCKS}/probe{NEW}"), self.reserve.keep(&*self.disk)?);
-        let written = Draft::create(&self.disk, &name).and_then(|mut draft| {
+        let written = Draft::create(&self.disk, &self.namings, &name).and_then(|mut draft| {
             draft.complete(&[vec![0; len].into()])?;
             draft.sync()
         });
@@ -508,7 +530,11 @@ impl Store {
             log.append(&*self.disk, batch).inspect_err(|_| self.doubt(batch))?;
             let mut ledger = self.ledger();
             batch.iter().for_each(|record| ledger.push(record.clone()));
-            self.unsound.lock().retain(|&height, _| ledger.own(height).is_some());
+            // A height loses its block only to the floor, or when all are retired.
+            let has_retired = batch.iter().any(|record| record.fact == Fact::Retired);
+            let passed = ..=if has_retired { u64::MAX } else { ledger.floor() };
+            let is_spent = |&height: &u64, _: &mut Condition| ledger.own(height).is_none();
+            self.unsound.lock().extract_if(passed, is_spent).for_each(drop);
             self.reserve.follow(&log, &ledger);
             drop(ledger);
             let gaps = batch.iter().filter(|record| matches!(record.fact, Fact::Gap { .. }));
@@ -551,7 +577,7 @@ impl Store {
             self.make_room(&mut self.log.lock())?;
         }
         let result = self.reserve.keep(&*self.disk).and_then(|_reserve| {
-            let create = || Draft::create(&self.disk, &blocks::file_name(height));
+            let create = || Draft::create(&self.disk, &self.namings, &blocks::file_name(height));
             let opened = draft.take().map_or_else(create, Ok)?;
             work(draft.insert(opened))
         });

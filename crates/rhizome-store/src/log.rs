@@ -21,12 +21,16 @@ use std::sync::Arc;
 use tracing::warn;
 
 use super::OpenError;
-use super::disk::{Disk, Pending, Writable};
+use super::disk::{Disk, Writable};
 pub use super::disk::{LOG, MIRROR};
 use super::record::{Label, LogId, Record, SLOT};
+use super::syncs::Pending;
 
 /// More than a log grows to, with a cut-off and evidence for every member of the largest roster.
 const MAX_LOG_BYTES: usize = 1 << 30;
+
+/// Only a fast chain makes a log of this many records.
+const LONG_LOG: usize = 6144;
 
 /// Holds the index of a record that has counted, and its complement.
 const COUNTED: &str = "deliveries.counted";
@@ -154,14 +158,19 @@ impl Log {
     /// no more blocks are stored. Both files may grow, and a new one stands beside them.
     pub fn reserve_needed(&self, most_records: usize) -> usize {
         // The margin is for cut-offs and for the blocks that are being stored, and it rises in steps.
-        let few = self.slots(Spare::Few);
+        let few = self.slots(Spare::Few, most_records);
         let longest = (1 + (most_records / few + 3) * few) * SLOT;
-        longest + 2 * longest.saturating_sub(self.len)
+        let needed = longest + 2 * longest.saturating_sub(self.len);
+        // No block is written while the reserve is, so a long log takes few steps.
+        if most_records < LONG_LOG { needed } else { needed.next_power_of_two() }
     }
 
-    fn slots(&self, spare: Spare) -> usize {
+    /// The spare slots after so many records. They grow with the records that a fast chain keeps in force beyond the
+    /// history, so that rewrites cost each new record the same.
+    fn slots(&self, spare: Spare, records: usize) -> usize {
         match spare {
-            Spare::Usual => self.spare_slots,
+            Spare::Usual if records < LONG_LOG => self.spare_slots,
+            Spare::Usual => self.spare_slots.max(records / 2),
             Spare::Few => self.spare_slots.div_ceil(8),
         }
     }
@@ -172,7 +181,7 @@ impl Log {
         let owner = self.label.owner();
         let mut bytes = self.label.encode();
         bytes.extend(records.iter().flat_map(|record| record.encode(&owner)));
-        bytes.resize(bytes.len() + self.slots(spare) * SLOT, 0);
+        bytes.resize(bytes.len() + self.slots(spare, records.len()) * SLOT, 0);
         disk.replace(LOG, &bytes)?;
         disk.replace(MIRROR, &bytes)?;
         let (log, mirror) = (disk.open(LOG)?, disk.open(MIRROR)?);

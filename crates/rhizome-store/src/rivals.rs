@@ -83,7 +83,7 @@ impl Store {
             self.repair(&blocks::rival_file_name(name), header, chunks, manifests)?;
         } else {
             let _reserve = self.reserve.keep(&*self.disk)?;
-            Draft::create(&self.disk, &blocks::rival_file_name(name))?
+            Draft::create(&self.disk, &self.namings, &blocks::rival_file_name(name))?
                 .finish(header, chunks, manifests)?;
         }
         self.sound_by_hash.lock().insert(name);

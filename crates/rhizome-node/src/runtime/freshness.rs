@@ -12,7 +12,11 @@ const AFTER_A_WRITE: Duration = Duration::from_secs(2);
 const AFTER_A_READ: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
-pub struct Freshness(Mutex<BTreeMap<BlockName, State>>);
+pub struct Freshness {
+    blocks: Mutex<BTreeMap<BlockName, State>>,
+    /// When the blocks that are no longer fresh were last dropped. A fast chain has too many to look at for each write.
+    swept_at: Mutex<Option<Instant>>,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
@@ -24,7 +28,7 @@ enum State {
 impl Freshness {
     /// Whether a block is fresh. If not, the caller must have it read.
     pub fn ask(&self, name: BlockName) -> bool {
-        let mut all = self.0.lock();
+        let mut all = self.blocks.lock();
         let is_fresh =
             matches!(all.get(&name), Some(&State::FreshUntil(end)) if Instant::now() < end);
         if !is_fresh {
@@ -34,14 +38,18 @@ impl Freshness {
     }
 
     pub fn handle_written(&self, name: BlockName) {
-        let (mut all, now) = (self.0.lock(), Instant::now());
-        all.retain(|_, state| !matches!(*state, State::FreshUntil(end) if end <= now));
+        let (mut all, now) = (self.blocks.lock(), Instant::now());
+        let mut swept_at = self.swept_at.lock();
+        if swept_at.is_none_or(|at| now - at >= AFTER_A_WRITE) {
+            *swept_at = Some(now);
+            all.retain(|_, state| !matches!(*state, State::FreshUntil(end) if end <= now));
+        }
         all.insert(name, State::FreshUntil(now + AFTER_A_WRITE));
     }
 
     /// A read for which nobody has asked counts for nothing, or the scrub would keep most blocks fresh.
     pub fn handle_read(&self, name: BlockName, is_sound: bool) {
-        let mut all = self.0.lock();
+        let mut all = self.blocks.lock();
         if !is_sound {
             all.remove(&name);
         } else if let Some(state @ State::Wanted) = all.get_mut(&name) {

@@ -25,6 +25,9 @@ use crate::sans_io::{Note, Part, Priority, Request, Requests, StreamCall, Stream
 use crate::store::{ReadError, Store};
 use crate::{Asker, BlockError, NotReady, PublishError};
 
+/// A shorter block is hashed and signed before a write ahead could begin.
+const LEAST_AHEAD: usize = 128 << 10;
+
 /// Becomes `Some` when the wait for copies is over. All who wait for one block share it.
 pub type Verdict = watch::Receiver<Option<Confirmation>>;
 
@@ -262,6 +265,8 @@ impl Host for NodeHost {
             self.chain.handle_message(now, mesh, &*self.shared, &message);
             self.follow_chain(now, mesh);
             self.answer_callers();
+        } else if matches!(event, Event::Chunk { offset: 0, lacking: 0, .. }) {
+            // The whole block follows at once, so a write ahead would only wake a thread.
         } else if let Some(request) = self.requests.for_event(event, Bytes::len) {
             self.submit(request);
         }
@@ -308,7 +313,9 @@ impl Host for NodeHost {
     fn handle_accepted(&mut self, height: Height, bytes: Bytes) {
         let len = bytes.len();
         let request = self.streams.handle_accepted(height, bytes, len);
-        self.submit(request);
+        if len >= LEAST_AHEAD {
+            self.submit(request);
+        }
     }
 
     fn handle_unsigned(&mut self, height: Height) {

@@ -10,7 +10,7 @@ use parking_lot::{Condvar, Mutex};
 use super::fake_disk::Failure;
 use super::{FakeDisk, TestBlock, story};
 use crate::log::{LOG, MIRROR};
-use crate::{Disk, Label, RECORDS_KEPT, Store, Writable};
+use crate::{Disk, Fact, Label, RECORDS_KEPT, Store, Turns, Writable};
 
 /// The names whose syncs are waiting, or `None` while syncs pass.
 #[derive(Default)]
@@ -166,6 +166,64 @@ fn blocks_that_are_ready_during_a_sync_of_the_log_share_the_next_and_fail_with_i
         [4, 3].into_iter().for_each(|height| deliver(&store, height).unwrap());
         assert_eq!(story(&super::open(&disk)), if fails { "4 3" } else { "1 2 3 4" });
     }
+}
+
+#[test]
+fn files_that_are_made_during_two_syncs_of_the_directory_share_the_next_and_fail_with_it() {
+    for fails in [false, true] {
+        let (disk, gate, store) = gated_store();
+        let mut namings = [1, 2, 2, 2].map(|syncs| {
+            let naming = store.namings.start(&store.disk);
+            gate.expect(&vec!["blocks"; syncs]);
+            naming
+        });
+        gate.release("blocks");
+        assert!(namings[..2].iter_mut().all(|naming| naming.finish().is_ok()));
+        gate.expect(&["blocks"]);
+        assert!(namings[2..].iter().all(|naming| naming.is_running()));
+        if fails {
+            disk.fail_after(0, Failure::Once);
+        }
+        gate.release("blocks");
+        assert!(namings[2..].iter_mut().all(|naming| naming.finish().is_err() == fails));
+    }
+}
+
+#[test]
+fn signings_overlap_and_their_records_keep_the_order_of_their_turns() {
+    let (_, gate, store) = gated_store();
+    let (store, mut turns) = (&store, Turns::default());
+    let signed = || Vec::from_iter(store.ledger().unfinished().map(|header| header.height));
+    thread::scope(|scope| {
+        let threads = [1, 2, 3].map(|height| {
+            let (block, turn) = (TestBlock::at(height), turns.take());
+            scope.spawn(move || store.sign_in_turn(&block.header, &block.bytes, turn).unwrap())
+        });
+        let only_files_wait = |files: &[&str]| {
+            gate.until(|| {
+                gate.0.lock().iter_mut().for_each(|names| names.retain(|name| name != "blocks"));
+                gate.1.notify_all();
+                let mut waiting = gate.0.lock().clone().unwrap_or_default();
+                waiting.sort();
+                waiting == files
+            });
+        };
+        only_files_wait(&["blocks/1", "blocks/2", "blocks/3"]);
+        ["blocks/3", "blocks/2"].into_iter().for_each(|file| gate.release(file));
+        thread::sleep(Duration::from_millis(100));
+        only_files_wait(&["blocks/1"]);
+        assert_eq!(store.commits.waiting_records(), 0);
+        gate.release("blocks/1");
+        only_files_wait(&[LOG, MIRROR]);
+        assert!(signed().is_empty() && !threads.iter().any(|thread| thread.is_finished()));
+        gate.open();
+    });
+    let records = store.ledger().records();
+    let heights = records.iter().filter_map(|record| match &record.fact {
+        Fact::Signed(header) => Some(header.height),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(heights), [1, 2, 3]);
 }
 
 #[test]
