@@ -136,7 +136,7 @@ impl<B: Backend> Multicast<B> {
         }
         if late > TIMER_SLACK {
             let stall = (late - TIMER_SLACK).min(LONGEST_STALL);
-            self.transfers.iter_mut().for_each(|transfer| transfer.record_stall(stall));
+            self.transfers.record_stall(stall);
         }
         self.sampler.record_late_timer(late);
         if self.config.tuning.preview.slack {
@@ -144,14 +144,14 @@ impl<B: Backend> Multicast<B> {
             self.out.uplink.hold_old(self.slack.review(now, is_passing));
         }
 
-        let is_ending = (self.transfers.iter())
+        let is_ending = (self.transfers.busy())
             .any(|transfer| transfer.is_ending() && transfer.block().lacking() > 0);
         let Neighbourhood { socket, congestion, .. } = &self.around;
         let rate = congestion.uplink_rate().max(congestion.downlink_rate());
         self.tick.begin_turn(socket.read_through(now), is_ending, rate);
 
         // A block's last pieces are on the way to its delivery, also once they are all here.
-        let is_pressing = (self.transfers.iter())
+        let is_pressing = (self.transfers.busy())
             .any(|transfer| transfer.is_ending() && transfer.block().stage() == Stage::Gathering);
         self.intake.set_patience(if is_pressing {
             Duration::ZERO
@@ -184,12 +184,12 @@ impl<B: Backend> Multicast<B> {
     pub fn poll_timeout(&self) -> Time {
         let timers = self.overlay.poll_timeout().min(self.out.timers.next()).min(self.votes_at());
         let timers = timers.min(self.around.congestion.poll_timeout()).min(self.padding_at());
-        match self.transfers.iter().map(Transfer::poll_timeout).min() {
-            Some(feedback) => (timers.min(feedback))
-                .min(self.out.uplink.poll_timeout())
-                .min(self.intake.poll_timeout(&self.around)),
-            None => timers,
+        if self.transfers.is_empty() {
+            return timers;
         }
+        (self.transfers.busy().map(Transfer::poll_timeout).fold(timers, Time::min))
+            .min(self.out.uplink.poll_timeout())
+            .min(self.intake.poll_timeout(&self.around))
     }
 
     /// Until when the driver may sleep through datagrams and timers.
@@ -332,7 +332,7 @@ impl<B: Backend> Multicast<B> {
         }
         if !self.out.uplink.has_control() && !self.transfers.is_empty() {
             let backlog = self.backlog();
-            self.transfers.iter_mut().for_each(|transfer| {
+            self.transfers.visit_busy(|transfer| {
                 transfer.queue_feedback(
                     now,
                     backlog,

@@ -46,7 +46,7 @@ impl Sampler {
         let past = std::mem::replace(self, next);
         let Neighbourhood { congestion, scores, trees, trace, .. } = around;
         let gathering = transfers.blocks().filter(|block| !block.is_own() && block.lacking() > 0);
-        let in_flight = transfers.in_flight(now, around).filter(|block| block.lacking > 0);
+        let in_flight = transfers.spreading(now, around).filter(|block| block.lacking > 0);
         let node = [
             (UplinkLimit, Some(in_mbit(congestion.uplink_rate()))),
             (DownlinkLimit, congestion.downlink_limit().map(in_mbit)),

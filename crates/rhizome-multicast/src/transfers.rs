@@ -1,8 +1,14 @@
 //! The blocks that are in memory.
 //!
-//! Invariant: each attempt at a block has an id of its own, so a late result of an ended attempt finds nothing.
+//! A fast chain keeps hundreds that are stored and have nothing to say. The work of each turn skips those.
+//!
+//! Invariants:
+//! - Each attempt at a block has an id of its own, so a late result of an ended attempt finds nothing.
+//! - Each transfer is *busy* or [at rest](Transfer::is_at_rest). Whatever lends one for a change makes it busy, so no
+//!   caller has to remember that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use rhizome_link::Time;
 use rhizome_wire::names::{BlockName, Height};
@@ -16,13 +22,29 @@ use crate::transfer::{Assembly, InFlight, Transfer};
 
 /// Every attempt that is under way.
 pub struct Transfers<B: Backend> {
-    open: BTreeMap<BlockId, Box<Transfer<B>>>,
+    open: BTreeMap<BlockId, Open<B>>,
+    busy: BTreeSet<BlockId>,
     attempts: u32,
+}
+
+struct Open<B: Backend> {
+    transfer: Box<Transfer<B>>,
+    /// Saves each piece a look at the set.
+    is_busy: bool,
+}
+
+impl<B: Backend> Open<B> {
+    fn stir(&mut self, busy: &mut BTreeSet<BlockId>) -> &mut Transfer<B> {
+        if !std::mem::replace(&mut self.is_busy, true) {
+            busy.insert(self.transfer.block().id());
+        }
+        &mut self.transfer
+    }
 }
 
 impl<B: Backend> Default for Transfers<B> {
     fn default() -> Self {
-        Transfers { open: BTreeMap::new(), attempts: 0 }
+        Transfers { open: BTreeMap::new(), busy: BTreeSet::new(), attempts: 0 }
     }
 }
 
@@ -34,20 +56,50 @@ impl<B: Backend> Transfers<B> {
     }
 
     pub fn insert(&mut self, transfer: Transfer<B>) {
-        self.open.insert(transfer.block().id(), Box::new(transfer));
+        let id = transfer.block().id();
+        self.open.insert(id, Open { transfer: Box::new(transfer), is_busy: true });
+        self.busy.insert(id);
     }
 
     pub fn remove(&mut self, id: BlockId) -> Option<Box<Transfer<B>>> {
-        self.open.remove(&id)
+        self.busy.remove(&id);
+        self.open.remove(&id).map(|open| open.transfer)
     }
 
     /// All transfers, lowest height first.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Transfer<B>> + Clone {
-        self.open.values().map(Box::as_ref)
+        self.open.values().map(|open| &*open.transfer)
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Transfer<B>> {
-        self.open.values_mut().map(Box::as_mut)
+        self.open.values_mut().map(|open| open.stir(&mut self.busy))
+    }
+
+    /// All transfers but some that are at rest, lowest height first.
+    pub fn busy(&self) -> impl DoubleEndedIterator<Item = &Transfer<B>> + Clone {
+        self.busy.iter().map(|id| &*self.open[id].transfer)
+    }
+
+    /// Changes each of the [busy](Self::busy) transfers, and lets those rest that then can.
+    pub fn visit_busy(&mut self, mut visit: impl FnMut(&mut Transfer<B>)) {
+        self.busy.retain(|id| {
+            let open = self.open.get_mut(id).expect("a busy transfer is open");
+            visit(&mut open.transfer);
+            open.is_busy = !open.transfer.is_at_rest();
+            open.is_busy
+        });
+    }
+
+    /// See [`Transfer::record_stall`], which disturbs no rest.
+    pub fn record_stall(&mut self, stall: Duration) {
+        self.open.values_mut().for_each(|open| open.transfer.record_stall(stall));
+    }
+
+    /// Marks the transfers that are at most this [remote](Assembly::remoteness) as the nearest, which disturbs no rest.
+    pub fn set_nearest(&mut self, least: u64) {
+        for Open { transfer, .. } in self.open.values_mut() {
+            transfer.set_nearest(transfer.block().remoteness() <= least);
+        }
     }
 
     pub fn blocks(&self) -> impl DoubleEndedIterator<Item = &Assembly<B>> + Clone {
@@ -64,17 +116,17 @@ impl<B: Backend> Transfers<B> {
 
     /// Finds an attempt, unless it is over.
     pub fn find(&self, id: BlockId) -> Option<&Transfer<B>> {
-        self.open.get(&id).map(Box::as_ref)
+        self.open.get(&id).map(|open| &*open.transfer)
     }
 
     pub fn find_mut(&mut self, id: BlockId) -> Option<&mut Transfer<B>> {
-        self.open.get_mut(&id).map(Box::as_mut)
+        self.open.get_mut(&id).map(|open| open.stir(&mut self.busy))
     }
 
     /// The attempts at a height.
     pub fn at(&self, height: Height) -> impl Iterator<Item = &Transfer<B>> + Clone {
         let ids = BlockId { height, attempt: 0 }..=BlockId { height, attempt: u32::MAX };
-        self.open.range(ids).map(|(_, transfer)| transfer.as_ref())
+        self.open.range(ids).map(|(_, open)| &*open.transfer)
     }
 
     /// The attempts at the heights that a piece may be at, lowest first.
@@ -109,11 +161,18 @@ impl<B: Backend> Transfers<B> {
         self.iter().map(move |transfer| transfer.in_flight(now, around))
     }
 
+    /// The same without the blocks that every neighbour has. It is far quicker on a fast chain, and has the same sum
+    /// of [`InFlight::lacking`].
+    pub fn spreading(&self, now: Time, around: &Neighbourhood) -> impl Iterator<Item = InFlight> {
+        let spreading = self.iter().filter(|transfer| transfer.may_be_lacked(around));
+        spreading.map(move |transfer| transfer.in_flight(now, around))
+    }
+
     /// Each neighbour's weight in the downlink, by the source generations that are requested from it.
     /// The live blocks nearest to the position weigh three times as much as all blocks together, so
     /// that a crowd of early ones cannot take the downlink from them.
     pub fn demand(&self, now: Time) -> PerSlot<usize> {
-        let unfinished = self.iter().filter(|transfer| transfer.block().lacking() > 0);
+        let unfinished = self.busy().filter(|transfer| transfer.block().lacking() > 0);
         let distance = |transfer: &Transfer<B>| {
             transfer.is_awaited(now).then(|| transfer.block().remoteness())
         };

@@ -410,6 +410,11 @@ impl<B: Backend> Mesh<B> {
         self.table.listed(height).is_some_and(Entry::is_lacking)
     }
 
+    /// The heights of which that is so, lowest first.
+    pub fn fetching(&self) -> impl Iterator<Item = Height> {
+        self.table.working().filter(|entry| entry.is_lacking()).map(Entry::height)
+    }
+
     /// Whether a block that this node wants is being stored, or a neighbour has all of it.
     /// A block that is still live counts as offered, since inventories lag behind headers. So
     /// does one whose header has yet to come, or waits for the judge.

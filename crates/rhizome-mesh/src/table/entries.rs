@@ -16,6 +16,8 @@ pub(super) struct Entries {
     all: BTreeMap<Key, Entry>,
     /// The sum of their [bytes on disk](Entry::disk_bytes).
     bytes: u64,
+    /// Those whose headers skip a height.
+    skipping: BTreeSet<Key>,
     edge: Height,
     restless: BTreeSet<Height>,
     /// The last height of each run, by its first.
@@ -33,7 +35,9 @@ impl Deref for Entries {
 impl FromIterator<(Key, Entry)> for Entries {
     fn from_iter<I: IntoIterator<Item = (Key, Entry)>>(entries: I) -> Self {
         let all = BTreeMap::from_iter(entries);
-        Entries { bytes: all.values().map(Entry::disk_bytes).sum(), all, ..Entries::default() }
+        let bytes = all.values().map(Entry::disk_bytes).sum();
+        let skipping = all.iter().filter(|(_, entry)| skips(entry)).map(|(&key, _)| key).collect();
+        Entries { all, bytes, skipping, ..Entries::default() }
     }
 }
 
@@ -49,6 +53,7 @@ impl Entries {
     pub fn insert(&mut self, key: Key, entry: Entry) {
         self.stir(key.0);
         self.bytes += entry.disk_bytes();
+        self.skipping.extend(skips(&entry).then_some(key));
         self.bytes -= self.all.insert(key, entry).map_or(0, |former| former.disk_bytes());
     }
 
@@ -57,12 +62,14 @@ impl Entries {
         self.all.entry(key).or_insert_with(|| {
             let entry = new();
             self.bytes += entry.disk_bytes();
+            self.skipping.extend(skips(&entry).then_some(key));
             entry
         })
     }
 
     pub fn remove(&mut self, key: &Key) -> Option<Entry> {
         self.stir(key.0);
+        self.skipping.remove(key);
         self.all.remove(key).inspect(|entry| self.bytes -= entry.disk_bytes())
     }
 
@@ -85,6 +92,11 @@ impl Entries {
     pub fn working(&self) -> impl DoubleEndedIterator<Item = &Entry> + Clone {
         let restless = self.restless.iter().flat_map(|&at| self.all.range(keys(at..=at)));
         restless.chain(self.all.range((self.edge.plus(1), [0; _])..)).map(|(_, entry)| entry)
+    }
+
+    /// The entries from this height up whose headers skip a height, lowest first. A dense chain has none.
+    pub fn skipping(&self, from: Height) -> impl DoubleEndedIterator<Item = &Entry> + Clone {
+        self.skipping.range(keys(from..=Height::MAX)).map(|key| &self.all[key])
     }
 
     pub fn change_working(&mut self, mut change: impl FnMut(&mut Entry)) {
@@ -134,6 +146,10 @@ impl Entries {
         self.resting.extend((first < height).then_some((first, height.below())));
         self.resting.extend((height < last).then_some((height.plus(1), last)));
     }
+}
+
+fn skips(entry: &Entry) -> bool {
+    entry.header.fields().previous < entry.height().below()
 }
 
 /// Adds a height that no run has.

@@ -214,6 +214,20 @@ impl<B: Backend> Transfer<B> {
         spread.map(|spread| spread.in_flight(&view)).unwrap_or_default()
     }
 
+    /// At the producer, whether some neighbour has yet to report the whole block.
+    pub fn may_be_lacked(&self, around: &Neighbourhood) -> bool {
+        let has_all = |spread: &Spread, slot| spread.has_all(slot, self.assembly.sources());
+        (self.spread.as_ref()).is_some_and(|spread| {
+            !around.neighbours.sources().all(|(slot, _)| has_all(spread, slot))
+        })
+    }
+
+    /// Whether the block is whole and stored, and no feedback will be due unless something happens.
+    pub fn is_at_rest(&self) -> bool {
+        let block = &self.assembly;
+        block.stage() == Stage::Stored && block.lacking() == 0 && self.poll_timeout() == Time::MAX
+    }
+
     /// Whether part of the block is here and a peer has the rest. Newer blocks go first on every line,
     /// so a slow line can stall such a block for long, and a new attempt would only add to the queue.
     pub fn waits_in_line(&self) -> bool {

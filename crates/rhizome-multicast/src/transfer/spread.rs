@@ -101,6 +101,11 @@ impl Spread {
             && on_time.count() >= ON_TIME_QUORUM
     }
 
+    /// Whether a neighbour has reported all of the block's `sources`.
+    pub fn has_all(&self, slot: Slot, sources: usize) -> bool {
+        self.0[slot].complete >= sources
+    }
+
     pub fn leave(&mut self, slot: Slot) {
         self.0[slot] = Progress::default();
     }

@@ -101,7 +101,7 @@ impl Checks {
             mesh.is_fetching(height)
                 && mesh.header(height).is_some_and(|listed| listed.as_bytes() == header.signed)
         };
-        let delivered = ledger.heights().filter_map(|height| ledger.delivered(height));
+        let delivered = mesh.fetching().filter_map(|height| ledger.delivered(height.0));
         let mut lacking: Vec<_> =
             delivered.chain(&rivals).filter(is_lacking).map(Header::name).collect();
         let signed: Vec<_> = ledger.unfinished().filter(is_lacking).map(Header::name).collect();
