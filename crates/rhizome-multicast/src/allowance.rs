@@ -14,8 +14,9 @@ use std::time::Duration;
 use rhizome_link::Time;
 
 use crate::backend::Backend;
-use crate::job::{Job, Task};
+use crate::job::{Commit, Job, Task};
 use crate::time::MAX_TURN;
+use crate::tiny;
 
 /// A job that ran for `t` is paid off `REPAYMENT * t` after it began, so jobs get at most `1 /
 /// REPAYMENT` of the thread's time.
@@ -92,9 +93,26 @@ impl Allowance {
             Task::Verify { challenge, .. } => challenge.generators.is_parsed(),
             _ => false,
         };
+        is_brief && self.has_time(now)
+    }
+
+    /// Whether to run this job on the spot because its block is [tiny].
+    pub fn admits_tiny<B: Backend>(&self, now: Time, job: &Job<B>) -> bool {
+        let geometry = match &job.0 {
+            Task::Sign { header, .. } if header.signer.is_none() => header.geometry,
+            Task::Commit(Commit { header, .. }) | Task::Hash { header, .. } => {
+                header.fields().geometry
+            }
+            Task::Parity { geometry, .. } => *geometry,
+            _ => return false,
+        };
+        geometry.block_len() <= tiny::BRIEF_BYTES && self.has_time(now)
+    }
+
+    fn has_time(&self, now: Time) -> bool {
         let is_short_of_cores = self.usual_wait > 2 * WAKE_UP;
         let keeps_all = is_short_of_cores && now <= self.turn_began + MAX_TURN;
-        is_brief && (keeps_all || self.paid_off_at < now + MAX_DEBT)
+        keeps_all || self.paid_off_at < now + MAX_DEBT
     }
 
     /// Counts a job that was run on the spot.

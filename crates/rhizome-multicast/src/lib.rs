@@ -38,6 +38,7 @@ mod run_buffer;
 pub mod uplink;
 
 // The blocks in memory: pushed down the trees, and pulled when late.
+pub mod tiny;
 pub mod transfer;
 pub mod transfers;
 

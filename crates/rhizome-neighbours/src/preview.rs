@@ -17,6 +17,9 @@ pub struct Preview {
     /// crowded machines, that cut the p99 from 2.4 to 1.3 s, and catching up took 25 s for 19. It is off because it
     /// changes every run in which a node returns. Turn it on with the others, and then delete the mesh's
     /// `turns/by_starvation.rs`. See `journal/slack.md`.
+    ///
+    /// It also lets a tiny block pass a large one, in a simulated 55 ms for 1,304, and keeps the jobs of a block of up
+    /// to 8 KiB on the packet thread. That changes every run with such blocks. See `journal/block-rate.md`.
     pub slack: bool,
 
     /// Trials on crowded machines.

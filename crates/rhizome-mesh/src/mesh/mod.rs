@@ -133,13 +133,14 @@ impl<B: Backend> Mesh<B> {
         let Multicast { transfers, intake, around, out, .. } = &mut self.multicast;
         match done.0 {
             Outcome::Signed { header, bytes } if self.producer.is_signing(header.height()) => {
-                match table.handed_instead_of(header.name()) {
-                    Some(by) => self.overtaken(now, by),
-                    None => self.signed(now, header, bytes),
-                }
+                self.producer.signatures.handle_signed(header, bytes);
+                self.follow_signatures(now);
             }
             Outcome::Signed { header, bytes } => self.signed_rival(now, header, bytes),
-            Outcome::Contradicted { segment } => self.overtaken(now, segment),
+            Outcome::Contradicted { segment } => {
+                self.overtaken(now, segment);
+                self.follow_signatures(now);
+            }
             Outcome::Segment { header, hasher } => {
                 if self.producer.streams.handle_signed(&header, hasher) {
                     out.events.push_back(Event::Segment(header));
@@ -263,9 +264,10 @@ impl<B: Backend> Mesh<B> {
         let trace = &around.trace;
         let task = self.producer.poll_signing(now, transfers, around)?;
         if let Task::Sign { header, .. } = &task {
-            let count =
-                transfers.in_flight(now, around).filter(|block| block.lacking > 0).count() as f64;
-            let InFlight { lacking, taken } = transfers.in_flight(now, around).sum();
+            self.producer.signatures.expect(header.height);
+            let spreading = Vec::from_iter(transfers.spreading(now, around));
+            let count = spreading.iter().filter(|block| block.lacking > 0).count() as f64;
+            let InFlight { lacking, taken } = spreading.into_iter().sum();
             let inputs = [("lacking", lacking as f64), ("lately_taken", taken.into())];
             let decision = Decision::new(count, count + 1.0, "the window had room", &inputs);
             trace.decide(now, Quantity::InFlight, None, decision);

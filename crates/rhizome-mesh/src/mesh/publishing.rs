@@ -198,6 +198,17 @@ impl<B: Backend> Mesh<B> {
         {
             self.cancel(now, name);
         }
+        self.follow_signatures(now);
+    }
+
+    /// Hands the host the signed blocks that wait for no earlier one.
+    pub(super) fn follow_signatures(&mut self, now: Time) {
+        while let Some((header, bytes)) = self.producer.signatures.poll() {
+            match self.table.handed_instead_of(header.name()) {
+                Some(by) => self.overtaken(now, by),
+                None => self.signed(now, header, bytes),
+            }
+        }
     }
 
     pub(super) fn signed(&mut self, now: Time, header: SignedHeader, bytes: Bytes) {

@@ -11,6 +11,8 @@
 //! lack is queued somewhere, for a line or a core, and the next block would only queue behind it. TCP
 //! Vegas sizes its window in the same way (Brakmo and Peterson, 1995).
 //!
+//! A [tiny](rhizome_multicast::tiny) block may *pass* those that are still leaving, within a share of the uplink.
+//!
 //! Invariant: blocks leave in the order in which they came.
 
 use std::collections::VecDeque;
@@ -24,12 +26,16 @@ const LEAD: Duration = Duration::from_millis(20);
 /// The longest that a block is kept waiting. A client that is refused tries again after a second,
 /// which the queue must outlast or the uplink would go idle.
 const MAX_WAIT: Duration = Duration::from_millis(1200);
+/// The blocks that pass get at most one part in so many of the uplink.
+const PASSING_PART: u32 = 4;
 
 pub(super) struct BlockQueue<T> {
     /// Each block, with the time for which it will fill the uplink and the time when it came.
     waiting: VecDeque<(T, Duration, Time)>,
     /// When the uplink will have sent the blocks that were let go.
     free_at: Time,
+    /// When the next block may pass.
+    passing_at: Time,
     /// When a block last came that did not have to wait.
     busy_since: Time,
     /// The next block's time has come, but the window is full.
@@ -45,6 +51,7 @@ impl<T> Default for BlockQueue<T> {
         BlockQueue {
             waiting: VecDeque::new(),
             free_at: Time::ZERO,
+            passing_at: Time::ZERO,
             busy_since: Time::ZERO,
             is_held: false,
             was_overdue: false,
@@ -128,6 +135,31 @@ impl<T> BlockQueue<T> {
         Some(block)
     }
 
+    /// The next block, if it may pass and the window `has_room`. `passing_time` says for how long such a block fills the uplink.
+    pub fn pop_passing(
+        &mut self,
+        now: Time,
+        passing_time: impl FnOnce(&T) -> Option<Duration>,
+        has_room: impl FnOnce() -> bool,
+    ) -> Option<T> {
+        let time = passing_time(&self.waiting.front()?.0)?;
+        let (block, ..) = self.waiting.pop_front_if(|_| now >= self.passing_at && has_room())?;
+        self.passing_at = self.passing_at.max(now - LEAD) + time * PASSING_PART;
+        self.free_at = self.free_at.max(now) + time;
+        Some(block)
+    }
+
+    /// Whether a block that may pass would soon, since only such blocks wait, and none for long.
+    pub fn is_open_to_passing(&self, now: Time, may_pass: impl Fn(&T) -> bool) -> bool {
+        self.waiting.iter().all(|(block, _, came_at)| may_pass(block) && now - *came_at <= MAX_WAIT)
+    }
+
+    /// When the next block that `may_pass` has its share of the uplink, unless it has it by `now`.
+    pub fn passing_timeout(&self, now: Time, may_pass: impl Fn(&T) -> bool) -> Time {
+        let is_next = self.waiting.front().is_some_and(|(block, ..)| may_pass(block));
+        if is_next && now < self.passing_at { self.passing_at } else { Time::MAX }
+    }
+
     /// A block that the window holds needs no timer: feedback lets it go, or the node's upkeep.
     pub fn poll_timeout(&self) -> Time {
         if self.waiting.is_empty() || self.is_held { Time::MAX } else { self.free_at - LEAD }
@@ -170,6 +202,24 @@ mod tests {
         assert_eq!((queue.poll_timeout(), queue.pop(at(480), room)), (at(480), Some(2)));
         queue.push(at(900), 3, SENDING);
         assert_eq!(queue.pop(at(900), room), Some(3));
+    }
+
+    #[test]
+    fn tiny_blocks_pass_one_that_is_leaving_within_their_share_and_none_that_waits() {
+        let mut queue = BlockQueue::default();
+        let time = |&is_tiny: &bool| is_tiny.then_some(Duration::from_millis(5));
+        queue.push(at(100), false, 10 * SENDING);
+        assert!(!queue.is_open_to_passing(at(100), |&is_tiny| is_tiny));
+        assert_eq!(
+            (queue.pop_passing(at(100), time, room), queue.pop(at(100), room)),
+            (None, Some(false))
+        );
+        assert!(queue.is_full(at(100), InFlight::default));
+        assert!(queue.is_open_to_passing(at(100), |&is_tiny| is_tiny));
+        (0..100).for_each(|_| queue.push(at(100), true, Duration::ZERO));
+        assert_eq!(queue.pop_passing(at(100), time, || false), None);
+        let passed = (100..1100).filter(|&ms| queue.pop_passing(at(ms), time, room).is_some());
+        assert_eq!(passed.count(), 51);
     }
 
     #[test]

@@ -57,3 +57,24 @@ fn only_heights_that_the_sole_producers_header_excludes_are_no_gap() {
     assert_eq!(run(&mut mesh, &heights), [3, 4]);
     assert!(mesh.is_closed(Height(12)) && !mesh.is_closed(Height(13)));
 }
+
+#[test]
+fn blocks_reach_the_disk_in_order_however_their_signing_jobs_end() {
+    let (mut mesh, now) = (start(8, Vec::new()), Time::ZERO + Duration::from_secs(30));
+    (1..=4).for_each(|height| mesh.publish(now, Height(height), Bytes::from("block")).unwrap());
+    let [first, _lost, third, fourth] = [(); 4].map(|()| mesh.poll_job(now).unwrap().run());
+    let signed = |mesh: &mut Mesh<Ristretto>| {
+        let events = std::iter::from_fn(|| mesh.poll_event());
+        Vec::from_iter(events.filter_map(|event| match event {
+            Event::Signed { header, .. } => Some(header.height().0),
+            _ => None,
+        }))
+    };
+    [fourth, third].into_iter().for_each(|done| mesh.handle_done(now, done));
+    assert!(signed(&mut mesh).is_empty());
+    mesh.handle_done(now, first);
+    assert_eq!(signed(&mut mesh), [1]);
+    // The signer has failed the second.
+    mesh.handle_saved(now, Height(2), false);
+    assert_eq!(signed(&mut mesh), [3, 4]);
+}

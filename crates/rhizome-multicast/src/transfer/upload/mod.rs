@@ -35,6 +35,7 @@ use crate::job::BlockId;
 use crate::neighbours::Neighbour;
 use crate::slot::{PerSlot, Slot};
 use crate::time::in_ms;
+use crate::tiny;
 use crate::trees::{LONGEST_WAY_MS, Size};
 use crate::uplink::{Outgoing, Priority, Queued, Uplink};
 
@@ -379,7 +380,12 @@ impl Upload {
             Some(seeding) => seeding.offset_ms(view, generation, slot) - f32::from(LONGEST_WAY_MS),
             None => -reach_ms,
         };
-        priority::live(born + view.block.setback(), generation, offset_ms)
+        // A block that is set back is far from the position, and may be a hostile producer's.
+        let passes = view.tuning.preview.slack
+            && tiny::is_tiny(view.block.geometry())
+            && view.block.setback().is_zero();
+        let head_start_ms = if passes { in_ms(tiny::HEAD_START) } else { 0.0 };
+        priority::live(born + view.block.setback(), generation, offset_ms - head_start_ms)
     }
 
     /// Whether another peer is being sent a generation first, and this peer may get it from there. One that
