@@ -2,8 +2,6 @@
 //!
 //! Invariant: each answer is charged to the neighbour that asked, so that questions cannot fill the uplink.
 
-use std::collections::BTreeSet;
-
 use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::neighbourhood::Neighbourhood;
@@ -75,8 +73,10 @@ pub fn names(
         Some(Name { height, hash, previous: height.below(), is_held: false, is_inherited: false })
     };
     let inherited = table.inherited.newest_first().map(|block| block.header.height());
-    let heights = BTreeSet::from_iter(table.newest_first().map(Entry::height).chain(inherited));
-    let names = heights.into_iter().rev().flat_map(|height| {
+    // A page takes few of a long tail's entries. Above its heights, only those matter whose skips may reach into them.
+    let above = table.skipping_above(*request.heights.end()).rev();
+    let entries = above.chain(table.within(request.heights.clone()).rev());
+    let names = falling_union(entries.map(Entry::height), inherited).flat_map(|height| {
         let own = table.listed(height).and_then(|entry| listed(entry).or_else(|| rival(entry)));
         names_at(height, own, limits, table)
     });
@@ -85,6 +85,19 @@ pub fn names(
     let mut page = request.answer((post, table.floor()), shut.highest_first(), names)?;
     request.add_proven(&mut page, table.proven());
     Some(page)
+}
+
+/// Each height that either of two falling series has, once.
+fn falling_union(
+    one: impl Iterator<Item = Height>,
+    other: impl Iterator<Item = Height>,
+) -> impl Iterator<Item = Height> {
+    let (mut one, mut other) = (one.peekable(), other.peekable());
+    std::iter::from_fn(move || {
+        let highest = *one.peek().max(other.peek())?;
+        while one.next_if_eq(&highest).or_else(|| other.next_if_eq(&highest)).is_some() {}
+        Some(highest)
+    })
 }
 
 /// The blocks here that may have been confirmed at a height, the likeliest first, given the name of the height's `own`.

@@ -2,7 +2,8 @@
 //!
 //! A [poll](crate::polls) says only that a member has a block at a height. A survey gets the blocks' *names*, which
 //! take many datagrams. So each member answers in pages. Its first page shows how many heights fit one, and the survey
-//! then asks for many pages at once.
+//! then asks for many pages at once. Where the asker has hundreds of blocks itself, it sends a digest of their names, and
+//! a member that has the same only says so.
 //!
 //! Invariants:
 //! - A [`Sheet`] is given out only when it covers all the heights, and all its pages come from one epoch and one
@@ -81,6 +82,8 @@ struct Progress {
     sheet: Sheet,
     /// The heights that have been asked for and not answered, in the order in which they are asked for again.
     owed: VecDeque<Span>,
+    /// The names that are expected at some of those, by the highest height of their page.
+    guesses: BTreeMap<Height, Vec<Name>>,
     /// The other heights that the sheet lacks.
     unasked: Vec<Span>,
     /// How many heights are likely to fill a page.
@@ -110,16 +113,29 @@ impl Survey {
         now: Time,
         members: impl Iterator<Item = PeerId>,
     ) -> Vec<(PeerId, NamesRequest)> {
+        self.poll_round_guessing(now, members, |_| std::iter::empty())
+    }
+
+    /// The same for a node that `expects` the members to have its own names at some heights, highest first.
+    pub fn poll_round_guessing<I: Iterator<Item = Name>>(
+        &mut self,
+        now: Time,
+        members: impl Iterator<Item = PeerId>,
+        expects: impl Fn(Span) -> I,
+    ) -> Vec<(PeerId, NamesRequest)> {
         let (members, mut requests, mut repeats) = (Vec::from_iter(members), Vec::new(), 0);
         for &member in &members {
             let progress = self.asked.entry(member).or_insert_with(|| Progress::new(&self.heights));
-            let further = std::iter::from_fn(|| progress.further_page(now));
+            let further = std::iter::from_fn(|| progress.further_page(now, &expects));
             let mut pages = Vec::from_iter(further.take(ROUND.div_ceil(members.len())));
             if pages.is_empty() && now >= self.send_at {
                 pages.extend(progress.page_to_repeat(now));
                 repeats += pages.len();
             }
-            let request = |heights| (member, NamesRequest::new(self.stamp, heights));
+            let request = |heights: Span| {
+                let guess = progress.guesses.get(heights.end()).map(|names| Name::digest(names));
+                (member, NamesRequest { guess, ..NamesRequest::new(self.stamp, heights) })
+            };
             requests.extend(pages.into_iter().map(request));
         }
         if repeats > 0 {
@@ -135,13 +151,18 @@ impl Survey {
         };
         let fits =
             |owed: &Span| owed.end() == page.heights.end() && owed.contains(page.heights.start());
-        let place = progress.owed.iter().position(fits);
+        let is_unasked = page.is_as_guessed && !progress.guesses.contains_key(page.heights.end());
+        let place = progress.owed.iter().position(fits).filter(|_| !is_unasked);
         let Some(owed) = place.and_then(|place| progress.owed.remove(place)) else { return };
         let office = |post: Post| (post.epoch, post.is_in_office());
         if progress.pages > 0 && office(progress.sheet.post) != office(page.post) {
             return self.forget(from);
         }
-        progress.add(page, *owed.start());
+        let guess = progress.guesses.remove(owed.end()).filter(|_| page.is_as_guessed);
+        let guessed =
+            guess.into_iter().flatten().filter(|name| page.heights.contains(&name.height));
+        let names = page.names.iter().copied().chain(guessed).collect();
+        progress.add(&Names { names, ..page.clone() }, *owed.start());
     }
 
     /// The sheets that are complete.
@@ -181,6 +202,7 @@ impl Progress {
         Progress {
             sheet: Sheet::default(),
             owed: VecDeque::from([heights.clone()]),
+            guesses: BTreeMap::new(),
             unasked: Vec::new(),
             stride: u64::MAX,
             pages: 0,
@@ -192,11 +214,25 @@ impl Progress {
         self.owed.iter().chain(&self.unasked)
     }
 
-    fn further_page(&mut self, now: Time) -> Option<Span> {
+    fn further_page<I: Iterator<Item = Name>>(
+        &mut self,
+        now: Time,
+        expects: impl Fn(Span) -> I,
+    ) -> Option<Span> {
         let has_room = self.owed.len() < MAX_OWED as usize;
         let mut page = self.unasked.pop_if(|_| has_room && self.ration.take(now))?;
         // The member has no names up to its floor.
-        let rest = Height(page.end().0.saturating_sub(self.stride));
+        let mut rest = Height(page.end().0.saturating_sub(self.stride));
+        let named = self.sheet.floor.plus(1).max(*page.start()).min(*page.end())..=*page.end();
+        let mut expected = expects(named).peekable();
+        // What this node has missed goes by ordinary pages, and so does the rest of a wrong guess, which is short.
+        if expected.peek().is_some_and(|highest| highest.height > rest) {
+            let guess = Vec::from_iter(expected.take(NamesRequest::MAX_GUESSED));
+            if let Some(lowest) = guess.get(NamesRequest::MAX_GUESSED - 1) {
+                rest = lowest.height.below();
+                self.guesses.insert(*page.end(), guess);
+            }
+        }
         if rest >= *page.start() && rest > self.sheet.floor {
             self.unasked.push(*page.start()..=rest);
             page = rest.plus(1)..=*page.end();
@@ -313,6 +349,50 @@ mod tests {
         }
         let (_, sheet) = survey.sheets().next().expect("a page at a time would take 50 s");
         assert!(sheet.names == truth.names && sheet.floor == Height::ZERO);
+    }
+
+    #[test]
+    fn guesses_save_pages_and_give_the_same_sheet_however_wrong_they_are() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for differences in [0, 0, 1, 1, 3, 30, 300] {
+            let mut own = dense(8000).names;
+            let floor = Height(rng.random_range(0..500));
+            let mut truth = Sheet { floor, ..dense(8100) };
+            truth.names.retain(|&height, _| height > floor);
+            for _ in 0..differences {
+                let height = Height(rng.random_range(500..8000));
+                match rng.random_range(0..5) {
+                    0 => _ = own.remove(&height),
+                    1 => _ = truth.names.remove(&height),
+                    2 => _ = truth.closed.insert(height..=height),
+                    3 => _ = own.entry(height).and_modify(|name| name.is_held ^= true),
+                    _ => _ = own.insert(height, Name { hash: [7; 32].into(), ..name(height.0, 0) }),
+                }
+            }
+            let (mut survey, mut pages) = (Survey::new(7, Height(1)..=Height::MAX), 0);
+            for now in (0..300).map(|round| at(round * 50)) {
+                let expects = |heights| own.range(heights).rev().map(|(_, &name)| name);
+                for (_, request) in survey.poll_round_guessing(now, [peer(0)].into_iter(), expects)
+                {
+                    survey.handle_names(peer(0), &page(request, &truth));
+                    pages += 1;
+                }
+            }
+            let (_, sheet) = survey.sheets().next().unwrap();
+            assert!(sheet.names == truth.names && sheet.floor == floor);
+            assert!(sheet.closed.highest_first().eq(truth.closed.highest_first()));
+            assert!(pages < (60 + 12 * differences).min(400), "{pages} pages");
+        }
+    }
+
+    #[test]
+    fn a_page_cannot_agree_with_a_guess_that_was_not_made() {
+        let heights = Height(1)..=Height(1);
+        let page = answer(&mut Survey::new(7, heights.clone()), 0, &dense(1)).unwrap();
+        let mut survey = Survey::new(7, heights);
+        survey.poll_round(at(0), [peer(0)].into_iter());
+        survey.handle_names(peer(0), &Names { names: Vec::new(), is_as_guessed: true, ..page });
+        assert_eq!(survey.sheets().count(), 0);
     }
 
     #[test]

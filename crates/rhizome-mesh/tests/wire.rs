@@ -290,6 +290,7 @@ fn epoch_vectors() -> Vec<(&'static str, Vec<u8>)> {
         is_second_hand: true,
         wants_proven: true,
         is_for_office: false,
+        guess: None,
         room: 4,
     };
     let (closed, names) = (vec![Height(3)..=Height(4)], vec![name(9, 7, true), name(7, 6, false)]);
@@ -309,6 +310,9 @@ fn epoch_vectors() -> Vec<(&'static str, Vec<u8>)> {
         held: Some([held; 32].into()),
     };
     let tallies = vec![tally(7, true, 4), tally(8, false, 5)];
+    let names = Names { stamp, post, floor, heights, closed, proven, names, is_as_guessed: false };
+    let guessing = NamesRequest { guess: Some(Name::digest(&names.names[1..])), ..request.clone() };
+    let as_guessed = Names { names: vec![names.names[0]], is_as_guessed: true, ..names.clone() };
     written([
         ("canvass", Frame::Canvass(canvass)),
         (
@@ -325,7 +329,9 @@ fn epoch_vectors() -> Vec<(&'static str, Vec<u8>)> {
         ("post", Frame::Post(post)),
         ("epoch-page", Frame::EpochPage { epoch, page: 1, bytes: &[0xee; 4] }),
         ("names-request", Frame::NamesRequest(request)),
-        ("names", Frame::Names(Names { stamp, post, floor, heights, closed, proven, names })),
+        ("names", Frame::Names(names)),
+        ("guess", Frame::NamesRequest(guessing)),
+        ("as-guessed", Frame::Names(as_guessed)),
     ])
 }
 
@@ -370,7 +376,7 @@ fn frames_change_only_with_the_version() {
     let frames: Vec<u8> =
         vectors().into_iter().chain(epoch_vectors()).flat_map(|(_, bytes)| bytes).collect();
     let hash = blake3::hash(&frames).to_hex();
-    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (14, "5203f27062490820"));
+    assert_eq!((rhizome_link::Offer::CURRENT.newest, &hash[..16]), (14, "c9b4b15ca415c118"));
 }
 
 #[test]

@@ -246,3 +246,20 @@ fn a_producer_whose_turn_is_a_second_late_still_signs_it_and_gets_it_confirmed()
     net.run(3000);
     assert!(net.publish(0, 405, bytes(405, 1000, 0)).is_err(), "that turn is long past");
 }
+
+#[test]
+fn a_witness_is_soon_back_in_office_beside_thousands_of_young_blocks() {
+    let mut net = started(4, roster(members(4, 1), TURNS));
+    chain(&mut net, 1..=6000, 5, &[]);
+    net.stop(3);
+    chain(&mut net, 6001..=6100, 50, &[]);
+    net.start(3);
+    let before = net.mesh(2).visits();
+    let is_back = (0..20).any(|_| {
+        net.run(100);
+        net.mesh(3).post().is_in_office()
+    });
+    assert!(is_back, "by their names alone, the blocks would take six seconds");
+    let visits = net.mesh(2).visits() - before;
+    assert!(visits < 50 * 6000, "{visits} visits");
+}

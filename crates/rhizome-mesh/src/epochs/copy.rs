@@ -118,6 +118,7 @@ impl Copy {
         &mut self,
         now: Time,
         members: &BTreeMap<PeerId, Option<Post>>,
+        table: &Table,
     ) -> Vec<(PeerId, NamesRequest)> {
         let outdated = Vec::from_iter(self.survey.sheets().filter_map(|(member, sheet)| {
             let has_changed =
@@ -132,7 +133,17 @@ impl Copy {
             self.estates.clear();
         }
         self.asked = members.keys().copied().collect();
-        let mut requests = self.survey.poll_round(now, members.keys().copied());
+        let own_names = |heights| {
+            let delivered = table.within(heights).rev().filter(|entry| entry.is_delivered);
+            delivered.map(|entry| Name {
+                height: entry.height(),
+                hash: entry.header.hash(),
+                previous: table.promised_previous(entry),
+                is_held: true,
+                is_inherited: false,
+            })
+        };
+        let mut requests = self.survey.poll_round_guessing(now, members.keys().copied(), own_names);
         for (_, request) in &mut requests {
             request.is_for_office = true;
         }

@@ -721,7 +721,7 @@ impl Epochs {
         let sources = BTreeMap::from_iter(
             sources.filter_map(|key| Some((roster.find(&key)?, post_of(&key)))),
         );
-        for (member, request) in copy.poll_round(now, &sources) {
+        for (member, request) in copy.poll_round(now, &sources, own.table) {
             requests.push((roster.member(member).key, Frame::NamesRequest(request)));
         }
     }

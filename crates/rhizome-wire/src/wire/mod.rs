@@ -64,6 +64,7 @@ const EPOCH_REQUEST: u8 = 0x25;
 const EPOCH_ANSWER: u8 = 0x26;
 const NAMES_REQUEST: u8 = 0x27;
 const NAMES: u8 = 0x28;
+const NAMES_AS_GUESSED: u8 = 0x35;
 const BUNDLE: u8 = 0x29;
 const CANVASS: u8 = 0x2e;
 const TALLIES: u8 = 0x2f;
@@ -289,7 +290,8 @@ impl<'a> Frame<'a> {
                 bytes: std::mem::take(rest),
             },
             NAMES_REQUEST => Frame::NamesRequest(NamesRequest::parse(rest)?),
-            NAMES => Frame::Names(Names::parse(rest)?),
+            NAMES => Frame::Names(Names::parse(rest, false)?),
+            NAMES_AS_GUESSED => Frame::Names(Names::parse(rest, true)?),
             CANVASS => Frame::Canvass(Canvass::parse(rest)?),
             TALLIES => Frame::Tallies(Tallies::parse(rest)?),
             MESSAGE => Frame::Message(std::mem::take(rest)),
@@ -393,7 +395,7 @@ impl<'a> Frame<'a> {
                 request.write(out);
             }
             Frame::Names(names) => {
-                out.put_u8(NAMES);
+                out.put_u8(if names.is_as_guessed { NAMES_AS_GUESSED } else { NAMES });
                 names.write(out);
             }
             Frame::Canvass(canvass) => {

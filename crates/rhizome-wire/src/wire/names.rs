@@ -31,6 +31,9 @@ pub struct NamesRequest {
     pub wants_proven: bool,
     /// The sender is taking office or returning to it, and rules out the blocks that too few name.
     pub is_for_office: bool,
+    /// The [digest](Name::digest) of the names that the sender expects at the heights. If that is right, the answer
+    /// leaves them out. There are at most [`Self::MAX_GUESSED`].
+    pub guess: Option<[u8; 32]>,
     /// The bytes that the answer may spend on spans and names. The request is padded, so that it is no
     /// shorter than the answer.
     pub room: usize,
@@ -70,9 +73,13 @@ pub struct Names {
     /// The names at the heights, highest first. Up to two from above come before them, if their skips reach into
     /// the heights: the nearest, and the one that reaches lowest. A closed height may have several, the likeliest first.
     pub names: Vec<Name>,
+    /// The names at the heights are left out, since they are those of the request's [guess](NamesRequest::guess).
+    pub is_as_guessed: bool,
 }
 
 impl NamesRequest {
+    /// The most names that a guess stands for.
+    pub const MAX_GUESSED: usize = 256;
     /// The least room with which an answer always covers one height.
     pub const MIN_ROOM: usize = (MAX_ABOVE + 1) * MAX_NAME_LEN + TWO_NUMBERS;
     /// The most room that a direct datagram has.
@@ -83,7 +90,15 @@ impl NamesRequest {
         let more = heights.end().0.saturating_sub(heights.start().0).min(Self::MAX_ROOM as u64);
         let room = (Self::MIN_ROOM + more as usize * MAX_NAME_LEN).min(Self::MAX_ROOM);
         let [is_second_hand, wants_proven, is_for_office] = [false; 3];
-        NamesRequest { stamp, heights, is_second_hand, wants_proven, is_for_office, room }
+        NamesRequest {
+            stamp,
+            heights,
+            is_second_hand,
+            wants_proven,
+            is_for_office,
+            guess: None,
+            room,
+        }
     }
 
     /// The answer of a node that has these `closed` heights and `names`, both highest first and neither limited
@@ -107,7 +122,11 @@ impl NamesRequest {
         let mut fitting = Vec::from_iter(deepest.into_iter().chain(skipping.last()).copied());
         fitting.dedup();
         let mut room = Self::MIN_ROOM + spare - closed_len - fitting.len() * MAX_NAME_LEN;
-        for name in names {
+        let within_heights = std::iter::from_fn(|| names.next_if(|name| name.height >= bottom));
+        let most = if self.guess.is_some() { Self::MAX_GUESSED + 1 } else { 0 };
+        let first = Vec::from_iter(within_heights.take(most));
+        let is_as_guessed = first.len() < most && self.guess == Some(Name::digest(&first));
+        for name in first.into_iter().chain(names).take_while(|_| !is_as_guessed) {
             let len = name.numbers(fitting.last()).map(varint_len).iter().sum::<usize>() + 32 + 1;
             if name.height < lowest || len > room {
                 // A height's names stay together, but an answer covers one height at least.
@@ -127,6 +146,7 @@ impl NamesRequest {
             closed,
             proven: Vec::new(),
             names: fitting,
+            is_as_guessed,
         })
     }
 
@@ -161,8 +181,18 @@ impl NamesRequest {
         let (stamp, heights) = (rest.try_get_u64()?, take_heights(rest)?);
         let flags = rest.try_get_u8()?;
         let [is_second_hand, wants_proven, is_for_office] = [1, 2, 4].map(|bit| flags & bit != 0);
-        let room = std::mem::take(rest).len().checked_sub(ANSWER_EXTRA).ok_or(Malformed)?;
-        Ok(NamesRequest { stamp, heights, is_second_hand, wants_proven, is_for_office, room })
+        let mut padding = std::mem::take(rest);
+        let room = padding.len().checked_sub(ANSWER_EXTRA).ok_or(Malformed)?;
+        let guess = (flags & 8 != 0).then(|| take(&mut padding)).transpose()?;
+        Ok(NamesRequest {
+            stamp,
+            heights,
+            is_second_hand,
+            wants_proven,
+            is_for_office,
+            guess,
+            room,
+        })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
@@ -171,13 +201,23 @@ impl NamesRequest {
         out.put_u8(
             u8::from(self.is_second_hand)
                 | u8::from(self.wants_proven) << 1
-                | u8::from(self.is_for_office) << 2,
+                | u8::from(self.is_for_office) << 2
+                | u8::from(self.guess.is_some()) << 3,
         );
-        out.put_bytes(0, ANSWER_EXTRA + self.room);
+        let guess = self.guess.as_ref().map_or(&[][..], |guess| guess);
+        out.put_slice(guess);
+        out.put_bytes(0, ANSWER_EXTRA + self.room - guess.len());
     }
 }
 
 impl Name {
+    /// Stands for these names, which are highest first.
+    pub fn digest(names: &[Name]) -> [u8; 32] {
+        let mut bytes = Vec::new();
+        put_names(&mut bytes, names);
+        blake3::derive_key("rhizome 1 names", &bytes)
+    }
+
     /// The height or its distance below the name before, and then how many heights are skipped.
     fn numbers(&self, above: Option<&Name>) -> [u64; 2] {
         let step = above.map_or(self.height.0, |above| above.height.0 - self.height.0);
@@ -195,7 +235,7 @@ impl Name {
 }
 
 impl Names {
-    pub(super) fn parse(rest: &mut &[u8]) -> Result<Names, Malformed> {
+    pub(super) fn parse(rest: &mut &[u8], is_as_guessed: bool) -> Result<Names, Malformed> {
         let (stamp, heights) = (rest.try_get_u64()?, take_heights(rest)?);
         let (post, floor) = (Post::parse(rest)?, Height(rest.try_get_u64()?));
         let (closed, proven, mut names) = (spans::parse(rest)?, spans::parse(rest)?, Vec::new());
@@ -205,11 +245,12 @@ impl Names {
         let is_stray = |span: &Span| span.start() < heights.start() || span.end() > heights.end();
         if closed.iter().chain(&proven).any(is_stray)
             || names.last().is_some_and(|lowest| lowest.height < *heights.start())
+            || is_as_guessed && names.last().is_some_and(|lowest| lowest.height <= *heights.end())
             || names.get(MAX_ABOVE).is_some_and(|name| name.height > *heights.end())
         {
             return Err(Malformed);
         }
-        Ok(Names { stamp, post, floor, heights, closed, proven, names })
+        Ok(Names { stamp, post, floor, heights, closed, proven, names, is_as_guessed })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
@@ -219,14 +260,18 @@ impl Names {
         out.put_u64(self.floor.0);
         spans::write(&self.closed, out);
         spans::write(&self.proven, out);
-        let mut above = None;
-        for name in &self.names {
-            for number in name.numbers(above.replace(name)) {
-                put_varint(out, number);
-            }
-            out.put_slice(&name.hash.0);
-            out.put_u8(u8::from(name.is_held) | u8::from(name.is_inherited) << 1);
+        put_names(out, &self.names);
+    }
+}
+
+fn put_names(out: &mut Vec<u8>, names: &[Name]) {
+    let mut above = None;
+    for name in names {
+        for number in name.numbers(above.replace(name)) {
+            put_varint(out, number);
         }
+        out.put_slice(&name.hash.0);
+        out.put_u8(u8::from(name.is_held) | u8::from(name.is_inherited) << 1);
     }
 }
 
