@@ -113,6 +113,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Blocks on the witnesses' word](witnessed.md) | current | |
 | [Blocks that linger](lingering.md) | superseded | [Keeping blocks by time and bytes](retention-by-time.md) |
 | [Keeping blocks by time and bytes](retention-by-time.md) | current | |
+| [Hundreds of blocks a second](block-rate.md) | current | |
 | [Old blocks get the slack](slack.md) | current | |
 | [Receipts](receipts.md) | partly superseded | [epochs](epochs.md) |
 | [Epochs](epochs.md) | partly superseded | [what a witness holds](custody.md) |

@@ -92,6 +92,8 @@ impl<H: Host> Transport<H> {
     /// Signs a block and begins to send it, with a [note](crate::Header::note) for the other members'
     /// judges, which may be empty. Heights should rise. If another block is known for this one, or was signed
     /// before a restart, the answer is [`PublishError::Conflict`].
+    ///
+    /// Calls may overlap. They are then signed lowest height first, and wait up to 1.2 s in place of [`PublishError::Busy`].
     pub async fn publish(
         &self,
         height: impl Into<Height>,
@@ -106,7 +108,7 @@ impl<H: Host> Transport<H> {
     /// The same with every choice, and with all that there is to say of the outcome.
     pub async fn sign(&self, call: Publish) -> Result<Published, PublishError> {
         let (height, size, bytes) = (call.height, call.bytes.len(), call.bytes.clone());
-        match self.engine().call(|driver, reply| driver.publish(call, reply)).await?? {
+        match self.engine().call_to_publish(|driver, reply| driver.publish(call, reply)).await?? {
             Outcome::Signed { hash } => Ok(Published { height, hash, size, is_new: true }),
             Outcome::Taken { hash } if BlockHash::of(&bytes) == hash => {
                 let call = Repeat { height, hash, bytes };

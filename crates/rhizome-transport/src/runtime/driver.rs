@@ -18,6 +18,7 @@ use tracing::{debug, warn};
 use super::clock::{Arrivals, Clock};
 use super::engine::{Engine, Message};
 use super::fetching::Fetching;
+use super::line::Line;
 use super::mailbox::Mailbox;
 use super::network::Network;
 use super::signing::Signing;
@@ -44,6 +45,7 @@ pub struct Driver<H: Host> {
     clock: Clock,
     arrivals: Arrivals,
     dispatcher: Dispatcher<Reply>,
+    line: Line<Reply>,
     fetching: Fetching,
     pub(crate) readers: Readers,
     /// Room for the datagrams that are being sent.
@@ -60,6 +62,7 @@ impl<H: Host> Driver<H> {
     pub fn handle_saved(&mut self, height: Height, result: Result<(), PublishError>) {
         let (now, (dispatcher, mut real)) = (self.now(), self.split());
         dispatcher.handle_saved(now, &mut real, height, result);
+        self.line.hurry();
     }
 
     fn handle_signature(&mut self, done: Done<Ristretto>) {
@@ -79,6 +82,7 @@ impl<H: Host> Driver<H> {
     /// The host's answer to [`Event::Complete`]. A block that was not stored is offered again.
     pub fn handle_stored(&mut self, height: Height, stored: bool) {
         self.dispatcher.handle_stored(self.now(), &mut self.mesh, height, stored);
+        self.line.hurry();
     }
 
     /// Whether the host is ready, and the mesh has neighbours and has caught up.
@@ -135,6 +139,7 @@ impl<H: Host> Driver<H> {
             } else {
                 Dispatcher::default()
             },
+            line: Line::default(),
             fetching: Fetching::default(),
             readers: Readers::default(),
             out: Vec::new(),
@@ -142,8 +147,38 @@ impl<H: Host> Driver<H> {
     }
 
     pub(crate) fn publish(&mut self, call: Publish, reply: Reply) {
-        let (now, (dispatcher, mut real)) = (self.now(), self.split());
-        dispatcher.publish(now, &mut real, call, reply);
+        let (now, height) = (self.now(), call.height);
+        let may_be_signed = self.mesh.header(height).is_none()
+            && self.mesh.check_block(height, &call.note, &call.bytes).is_ok();
+        if may_be_signed && self.line.is_new(height) {
+            self.line.push(now, call, reply, self.dispatcher.signing().is_some());
+            self.serve_line();
+        } else {
+            let (dispatcher, mut real) = self.split();
+            dispatcher.publish(now, &mut real, call, reply);
+        }
+    }
+
+    /// Gives the mesh the calls whose turn has come.
+    fn serve_line(&mut self) {
+        let now = self.now();
+        self.line.retain(|reply| !reply.is_closed());
+        while let Some(mut waiting) = self.line.poll(now) {
+            let (dispatcher, mut real) = self.split();
+            match dispatcher.try_publish(now, &mut real, &waiting.call, waiting.reply) {
+                Ok(()) => {
+                    if let Some(height) = self.dispatcher.signing() {
+                        self.line.handle_accepted(height);
+                    }
+                }
+                Err((reply, error)) => {
+                    waiting.reply = reply;
+                    for (reply, error) in self.line.handle_refused(now, waiting, error) {
+                        let _ = reply.send(Err(error));
+                    }
+                }
+            }
+        }
     }
 
     pub(crate) fn repeat(&mut self, call: Repeat, reply: Reply) {
@@ -219,6 +254,7 @@ impl<H: Host> Driver<H> {
                     Message::Stop => return,
                 }
             }
+            self.serve_line();
             self.fetching.review(self.now(), &mut self.mesh);
             while let Some(vote) = self.mesh.poll_vote() {
                 self.readers.hand_out(&vote);
@@ -269,6 +305,7 @@ impl<H: Host> Driver<H> {
     /// Sleeps until there is something to do.
     fn wait(&mut self, mailbox: &Mailbox<Message<Driver<H>>>) {
         let (now, timeout) = (self.now(), self.mesh.poll_timeout().min(self.host.poll_timeout()));
+        let timeout = timeout.min(self.line.poll_timeout());
         let gathering_until = self.dispatcher.rest(now, self.mesh.gathering_until(), timeout);
         if now < gathering_until {
             mailbox.wait([None; 2], gathering_until - now);

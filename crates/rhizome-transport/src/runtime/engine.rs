@@ -47,6 +47,8 @@ pub(crate) struct Engine<D> {
     pub ready: watch::Sender<()>,
     pub traces: Traces,
     calls: Semaphore,
+    /// Calls to publish may wait long, and must not keep out those that would end the wait.
+    calls_to_publish: Semaphore,
     threads_running: watch::Sender<usize>,
 }
 
@@ -61,6 +63,7 @@ impl<D: 'static> Engine<D> {
             ready: watch::Sender::new(()),
             traces,
             calls: Semaphore::new(MAX_CALLS),
+            calls_to_publish: Semaphore::new(MAX_CALLS),
             threads_running: watch::Sender::new(0),
         }
     }
@@ -94,7 +97,23 @@ impl<D: 'static> Engine<D> {
         &self,
         begin: impl FnOnce(&mut D, oneshot::Sender<T>) + Send + 'static,
     ) -> Result<T, Stopped> {
-        let _turn = self.calls.acquire().await;
+        self.call_among(&self.calls, begin).await
+    }
+
+    /// Like [`call`](Self::call), for a block.
+    pub async fn call_to_publish<T: Send + 'static>(
+        &self,
+        begin: impl FnOnce(&mut D, oneshot::Sender<T>) + Send + 'static,
+    ) -> Result<T, Stopped> {
+        self.call_among(&self.calls_to_publish, begin).await
+    }
+
+    async fn call_among<T: Send + 'static>(
+        &self,
+        calls: &Semaphore,
+        begin: impl FnOnce(&mut D, oneshot::Sender<T>) + Send + 'static,
+    ) -> Result<T, Stopped> {
+        let _turn = calls.acquire().await;
         let (reply, answer) = oneshot::channel();
         self.packets.send(Message::Call(Box::new(move |driver| begin(driver, reply))));
         answer.await.map_err(|_| Stopped)

@@ -5,6 +5,7 @@ mod clock;
 mod driver;
 mod engine;
 mod fetching;
+mod line;
 mod mailbox;
 mod network;
 mod queue;

@@ -5,6 +5,7 @@ use rhizome_mesh::{BlockHash, Height};
 use serde::{Deserialize, Serialize};
 
 /// A call to publish.
+#[derive(Clone)]
 pub struct Publish {
     /// The block's height.
     pub height: Height,

@@ -90,6 +90,22 @@ impl<R> Dispatcher<R> {
         self.publishing.publish(now, env, &mut self.vitals, call, reply);
     }
 
+    /// Like [`publish`](Self::publish), but a refusal comes back unanswered.
+    pub(crate) fn try_publish(
+        &mut self,
+        now: Time,
+        env: &mut impl Environment<Reply = R>,
+        call: &Publish,
+        reply: R,
+    ) -> Result<(), (R, PublishError)> {
+        self.publishing.try_publish(now, env, &mut self.vitals, call, reply)
+    }
+
+    /// The highest height that has been accepted, and is not yet signed and saved.
+    pub(crate) fn signing(&self) -> Option<Height> {
+        self.publishing.highest()
+    }
+
     /// Follows an [`Outcome::Taken`](super::Outcome::Taken) whose hash is that of the caller's bytes,
     /// which the node may have lost.
     pub fn repeat(
@@ -162,7 +178,9 @@ impl<R> Dispatcher<R> {
         let mut now = env.now();
         let mut unsent_since = None;
         while let Some(job) = env.mesh().poll_job(now) {
-            if !self.has_heavy_load() && self.allowance.admits(now, &job) {
+            let is_tiny =
+                env.mesh().config().tuning.preview.slack && self.allowance.admits_tiny(now, &job);
+            if is_tiny || !self.has_heavy_load() && self.allowance.admits(now, &job) {
                 let (done, ended) = (env.run(job), env.now());
                 self.allowance.spend(now, ended);
                 env.mesh().handle_done(ended, done);

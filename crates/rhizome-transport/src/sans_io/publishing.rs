@@ -85,16 +85,29 @@ impl<R> Publishing<R> {
         call: Publish,
         reply: R,
     ) {
-        if let Some(waiting) = self.0.get_mut(&call.height) {
-            if waiting.queued.len() < MAX_QUEUED {
-                waiting.queued.push((call, reply));
-            } else {
-                env.answer(reply, Err(PublishError::Busy));
-            }
-            return;
+        if let Err((reply, error)) = self.try_publish(now, env, vitals, &call, reply) {
+            env.answer(reply, Err(error));
         }
+    }
+
+    /// Like [`publish`](Self::publish), but a refusal comes back unanswered.
+    pub fn try_publish(
+        &mut self,
+        now: Time,
+        env: &mut impl Environment<Reply = R>,
+        vitals: &mut Vitals,
+        call: &Publish,
+        reply: R,
+    ) -> Result<(), (R, PublishError)> {
         let height = call.height;
-        match accept(now, env, call) {
+        if let Some(waiting) = self.0.get_mut(&height) {
+            if waiting.queued.len() == MAX_QUEUED {
+                return Err((reply, PublishError::Busy));
+            }
+            waiting.queued.push((call.clone(), reply));
+            return Ok(());
+        }
+        match accept(now, env, call.clone()) {
             Ok(()) => {
                 vitals.refused_height = None;
                 self.wait(now, height, [0; 32].into(), reply);
@@ -104,9 +117,15 @@ impl<R> Publishing<R> {
                 if matches!(error, PublishError::TooOld) {
                     vitals.refused_height = Some(height);
                 }
-                env.answer(reply, Err(error));
+                return Err((reply, error));
             }
         }
+        Ok(())
+    }
+
+    /// The highest height whose caller waits for the disk or the signer.
+    pub fn highest(&self) -> Option<Height> {
+        self.0.keys().next_back().copied()
     }
 
     fn wait(&mut self, now: Time, height: Height, hash: BlockHash, first: R) {

@@ -38,6 +38,7 @@ mod messages;
 mod monitoring;
 mod network;
 mod openapi;
+mod overlapping;
 mod paths;
 mod pins;
 mod position;

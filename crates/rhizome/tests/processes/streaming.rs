@@ -32,7 +32,7 @@ impl Upload {
         Self(socket)
     }
 
-    fn write(mut self, bytes: &[u8]) -> Self {
+    pub fn write(mut self, bytes: &[u8]) -> Self {
         for part in bytes.chunks(50_000) {
             let length = format!("{:x}\r\n", part.len());
             self.0.write_all(&[length.as_bytes(), part, b"\r\n"].concat()).unwrap();
