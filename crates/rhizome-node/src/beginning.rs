@@ -6,6 +6,7 @@ use bytes::Bytes;
 use rhizome_mesh::Height;
 use tokio::sync::watch;
 
+use crate::sans_io::Priority;
 use crate::{BlockError, BlockName, Node, Stopped};
 
 /// The most bytes in one [`Early::Undelivered`], so that a stalled reader holds little. A chunk can have over 1 MB.
@@ -91,7 +92,7 @@ impl Beginning {
 
     async fn conclude(&mut self) -> Result<Early, BlockError> {
         if self.verified.given.hasher.count() > 0
-            && !self.verified.begins(&self.node.block_parts(self.height).await?)
+            && !self.verified.begins(&self.node.block_parts(self.height, Priority::Live).await?)
         {
             self.verified = Verified::default();
             return Ok(Early::Withdrawn);

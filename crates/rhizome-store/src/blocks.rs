@@ -69,8 +69,9 @@ impl Draft {
     pub fn write_ahead(&mut self, disk: &dyn Disk, chunks: &[(usize, Bytes)]) -> io::Result<()> {
         let mut known: BTreeSet<_> = self.parts.iter().map(|(start, _)| *start).collect();
         let new = chunks.iter().filter(|(offset, _)| known.insert(*offset));
+        let before = self.len;
         let written = self.append(new.map(|(offset, chunk)| (*offset, chunk)))?;
-        if written == Written::ToCache && !chunks.is_empty() && !self.early.is_running() {
+        if written == Written::ToCache && self.len > before && !self.early.is_running() {
             self.early.finish()?;
             let file = self.file.clone();
             self.early = Pending::start(disk, move || file.sync());

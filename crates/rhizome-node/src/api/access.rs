@@ -65,6 +65,11 @@ impl Guard {
         Some(token)
     }
 
+    /// Whether the token marks the node's own client. Every client has a token that the operator gave.
+    pub fn tells_clients_apart(&self) -> bool {
+        matches!(self, Self::Own(..))
+    }
+
     pub fn token_file(&self) -> Option<&Path> {
         let Self::Own(_, hint) = self else { return None };
         Some(&hint.token_file)
@@ -140,10 +145,9 @@ pub async fn authorize(
     if access == Access::Greeting {
         return next.run(request).await;
     }
-    // Every client has a token that the operator gave, so that one tells none apart.
-    if matches!(context.guard, Guard::Own(..)) && context.guard.is_shown_in(request.headers()) {
-        connection.favour();
-    }
+    connection.set_favoured(
+        context.guard.tells_clients_apart() && context.guard.is_shown_in(request.headers()),
+    );
     let reserve = if request.method().is_safe() { Pool::Reads } else { Pool::Changes };
     let mut response = match connection.take_seat(reserve) {
         Ok(()) => next.run(request).await,

@@ -15,8 +15,9 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::time::timeout;
 
-use super::blocks::{FETCH_PATIENCE, bad_query, download, parse_height};
+use super::blocks::{FETCH_PATIENCE, bad_query, parse_height};
 use super::connections::Connection;
+use super::downloads::Held;
 use super::error::Refusal;
 use super::upload::{Upload, busy, too_large};
 use super::{Ctx, Parameter};
@@ -44,8 +45,10 @@ pub async fn proof(
 ) -> Result<impl IntoResponse, Refusal> {
     let read = async {
         let proof = context.node.proof(name_of(height, hash)?).await?;
-        let room = context.budget.downloads.take_now(proof.len()).ok_or_else(busy)?;
-        Ok(download(vec![proof.into()], [room.begin(&connection)]))
+        let room =
+            context.budget.downloads.take_now_for(&connection, proof.len()).ok_or_else(busy)?;
+        let held = Held::new(vec![proof.into()], [room.begin(&connection)]);
+        Ok(context.downloads.send(&connection, &held, &held.parts))
     };
     timeout(FETCH_PATIENCE, read).await.unwrap_or_else(|_| Err(busy()))
 }

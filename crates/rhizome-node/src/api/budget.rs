@@ -26,6 +26,8 @@ const DOWNLOADS: [usize; 2] = [128 << 20, 32 << 20];
 const MESSAGES: [usize; 2] = [8 << 20, 16 * MAX_VOTE_LEN];
 const CALLS: [usize; 2] = [8 << 20, 4 << 20];
 const ANSWERS: [usize; 2] = [32 << 20, 16 << 20];
+/// What downloads and answers have besides, for the node's own client.
+const RESERVED: [usize; 2] = [24 << 20, 4 << 20];
 /// A stream holds one event beyond a full buffer. The longest has a message in base64.
 const PER_STREAM: usize = MAX_BUFFER + 2 * MAX_VOTE_LEN;
 /// Rosters are parsed one at a time, and each [in parts](crate::Roster::is_too_intricate).
@@ -36,6 +38,7 @@ const _: () = {
         main + spare
     }
     let rooms = both(UPLOADS) + both(DOWNLOADS) + both(MESSAGES) + both(CALLS) + both(ANSWERS);
+    let rooms = rooms + both(RESERVED);
     let connections = MAX_CONNECTIONS as usize * MAX_BUFFER + MAX_STREAMS * PER_STREAM;
     assert!(rooms + connections + Subscription::MAX_BACKLOGS + ROSTER_PARSER <= WHOLE);
 };
@@ -57,6 +60,8 @@ impl Default for Budget {
         let [uploads, downloads, messages, calls, answers] =
             [UPLOADS, DOWNLOADS, MESSAGES, CALLS, ANSWERS]
                 .map(|[main, spare]| Rooms::new(main, spare));
+        let (downloads, answers) =
+            (downloads.with_reserved(RESERVED[0]), answers.with_reserved(RESERVED[1]));
         Self { uploads, downloads, messages, calls, answers }
     }
 }
@@ -71,10 +76,12 @@ pub async fn charge_answer(
     if len <= MAX_BUFFER {
         return response;
     }
-    let Some(place) = context.budget.answers.take_now(len) else { return busy().into_response() };
+    let Some(place) = context.budget.answers.take_now_for(&connection, len) else {
+        return busy().into_response();
+    };
     let (head, body) = response.into_parts();
     let Ok(bytes) = axum::body::to_bytes(body, len).await else { return busy().into_response() };
-    Response::from_parts(head, Body::from(leased(bytes, [place.begin(&connection)].into())))
+    Response::from_parts(head, Body::from(leased(bytes, place.begin(&connection))))
 }
 
 pub fn busy() -> Refusal {

@@ -56,14 +56,20 @@ impl Connection {
         let mut seat = self.seat.lock();
         if seat.is_none() {
             let free = self.seats.take(Pool::Common).or_else(|| self.seats.take(reserve));
+            let own = || self.is_favoured().then(|| self.seats.take(Pool::OwnReads)).flatten();
+            let free = free.or_else(|| (reserve == Pool::Reads).then(own).flatten());
             *seat = Some(free.ok_or_else(busy)?);
         }
         Ok(())
     }
 
-    /// Lets a stream on this connection have a seat of [`Pool::OwnStreams`].
-    pub fn favour(&self) {
-        self.is_own_client.store(true, Ordering::Relaxed);
+    /// Says whether the present request is of the node's own client, which has seats and room that others cannot take.
+    pub fn set_favoured(&self, is_own_client: bool) {
+        self.is_own_client.store(is_own_client, Ordering::Relaxed);
+    }
+
+    pub fn is_favoured(&self) -> bool {
+        self.is_own_client.load(Ordering::Relaxed)
     }
 
     /// Whether the connection may stay open after its answer.
@@ -80,8 +86,7 @@ impl Connection {
     /// client closes its sending side, or a reader that has left would keep its seat until a write fails.
     pub fn begin_stream(&self) -> Result<(), Refusal> {
         if !self.has_common_seat() {
-            let is_own_client = self.is_own_client.load(Ordering::Relaxed);
-            let seat = is_own_client.then(|| self.seats.take(Pool::OwnStreams)).flatten();
+            let seat = self.is_favoured().then(|| self.seats.take(Pool::OwnStreams)).flatten();
             *self.seat.lock() = Some(seat.ok_or_else(busy)?);
         }
         self.streaming.notify_one();

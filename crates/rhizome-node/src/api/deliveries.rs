@@ -47,7 +47,11 @@ pub async fn stream(
         .transpose()?;
     let deliveries = context.node.deliveries(cursor)?;
     connection.begin_stream()?;
-    let place = context.budget.answers.take_now(deliveries.copied_bytes()).ok_or_else(busy)?;
+    let place = context
+        .budget
+        .answers
+        .take_now_for(&connection, deliveries.copied_bytes())
+        .ok_or_else(busy)?;
     let reader = Reader { deliveries, room: Some(place.begin(&connection)) };
     let events = stream::unfold(Some(reader), next_event);
     // Some proxies and clients pass nothing on until the body has begun.

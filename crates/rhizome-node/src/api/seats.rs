@@ -25,11 +25,13 @@ pub enum Pool {
     Changes,
     /// The same for the streams of the node's own client.
     OwnStreams,
+    /// For that client's reads, once others have taken those of `Reads` too.
+    OwnReads,
 }
 
 /// How many seats of each [`Pool`] are taken.
 #[derive(Clone, Default)]
-pub struct Seats(Arc<[AtomicUsize; 4]>);
+pub struct Seats(Arc<[AtomicUsize; 5]>);
 
 /// A connection with a seat is not closed for a newer one.
 pub struct Seat {
@@ -49,7 +51,7 @@ impl Pool {
             Self::Common => 512,
             Self::Reads => 96,
             Self::Changes => 64,
-            Self::OwnStreams => 32,
+            Self::OwnStreams | Self::OwnReads => 32,
         }
     }
 

@@ -273,9 +273,9 @@ impl Host for NodeHost {
     }
 
     fn holdings(&self) -> Holdings {
-        let Shared { store, reader, live, catch_up, .. } = &*self.shared;
+        let Shared { store, reader, own_reader, live, catch_up, .. } = &*self.shared;
         // Each of these takes a lock of its own, so none is called while the ledger's is held.
-        let (damaged, reads_waiting) = (store.damaged(), reader.waiting());
+        let (damaged, reads_waiting) = (store.damaged(), reader.waiting() + own_reader.waiting());
         let (live_bytes_waiting, catch_up_bytes_waiting) =
             (live.waiting_bytes(), catch_up.waiting_bytes());
         let mut file_errors = store.file_errors();
@@ -360,6 +360,7 @@ impl Host for NodeHost {
 impl Drop for NodeHost {
     fn drop(&mut self) {
         self.shared.reader.close();
+        self.shared.own_reader.close();
         self.shared.live.close();
         self.shared.catch_up.close();
         self.shared.notes.close();

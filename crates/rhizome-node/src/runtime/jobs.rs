@@ -11,7 +11,7 @@ use crate::store::{Crew, Ending, Turn, Turns};
 static CREW: Crew = Crew::new("deliver");
 
 /// Enough for ten blocks a second at a second for each sync.
-const MAX_JOBS: usize = 32;
+pub const MAX_JOBS: usize = 32;
 
 /// The jobs that may be under way, oldest first. Dropping this waits for them.
 #[derive(Default)]
@@ -20,10 +20,7 @@ pub struct Jobs(Vec<Ending<()>>);
 impl Jobs {
     /// Begins a job once there is room. At a limit on threads, jobs are done one after the other.
     pub fn begin(&mut self, shared: &Arc<Shared>, job: impl FnOnce(&Shared) + Send + 'static) {
-        self.0.retain(|ending| !ending.has_come());
-        if self.0.len() >= MAX_JOBS {
-            self.0.remove(0).wait();
-        }
+        self.make_room(MAX_JOBS);
         let shared = Arc::clone(shared);
         self.0.push(CREW.run(move || {
             let _alarm = OnDrop(|| {
@@ -33,6 +30,15 @@ impl Jobs {
             });
             job(&shared);
         }));
+    }
+
+    /// Waits until fewer than `most` jobs are under way, and returns how many are.
+    pub fn make_room(&mut self, most: usize) -> usize {
+        self.0.retain(|ending| !ending.has_come());
+        while self.0.len() >= most {
+            self.0.remove(0).wait();
+        }
+        self.0.len()
     }
 
     fn finish(&mut self) {

@@ -4,6 +4,7 @@
 //! block is whole, so they shrink towards the end.
 
 use bytes::Bytes;
+use rhizome_mesh::Block;
 
 pub const MOST_BYTES: usize = 1 << 20;
 const FEWEST_CHUNKS: usize = 6;
@@ -21,6 +22,18 @@ pub struct Batch {
 impl Batch {
     pub fn empty(height: u64) -> Batch {
         Batch { height, chunks: Vec::new(), len: 0 }
+    }
+
+    /// A whole block's full batches, without its end.
+    pub(crate) fn all_but_the_last(block: &Block) -> impl Iterator<Item = Batch> {
+        let height = block.header.height().0;
+        let (mut batch, mut offset) = (Batch::empty(height), 0);
+        let before_the_last = block.chunks.iter().take(block.chunks.len().saturating_sub(1));
+        before_the_last.filter_map(move |chunk| {
+            batch.chunks.push((offset, chunk.clone()));
+            (offset, batch.len) = (offset + chunk.len(), batch.len + chunk.len());
+            (batch.len >= MOST_BYTES).then(|| std::mem::replace(&mut batch, Batch::empty(height)))
+        })
     }
 }
 

@@ -341,33 +341,67 @@ fn held_connections_shut_out_neither_the_tokens_owner_nor_the_probes() {
     });
 }
 
+/// A client without the token that asks for block 1, and reads nothing yet. Those that want a range share no room.
+fn ask_slowly(node: &Node, wants_a_range: bool) -> TcpStream {
+    let mut stream = TcpStream::connect(node.files.api).unwrap();
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    let range = if wants_a_range { "range: bytes=0-\r\n" } else { "" };
+    let request =
+        format!("GET /v1/blocks/1 HTTP/1.1\r\nhost: localhost\r\n{range}connection: close\r\n\r\n");
+    stream.write_all(request.as_bytes()).unwrap();
+    stream
+}
+
+fn begin_reading(node: &Node, wants_a_range: bool) -> TcpStream {
+    let (mut stream, mut status) = (ask_slowly(node, wants_a_range), [0; 12]);
+    stream.read_exact(&mut status).unwrap();
+    assert_eq!(&status, if wants_a_range { b"HTTP/1.1 206" } else { b"HTTP/1.1 200" });
+    stream
+}
+
+fn gets_all(mut stream: TcpStream, block: &[u8]) -> bool {
+    let mut rest = Vec::new();
+    stream.read_to_end(&mut rest).is_ok() && rest.ends_with(block)
+}
+
+fn network_with_a_large_block() -> (Network, Vec<u8>) {
+    let (network, large) = (Network::ready(2), noise(1, 8 << 20));
+    network.nodes[0].publish(1, &large);
+    network.nodes[0].await_bytes(1, &large);
+    network.spread([2]);
+    (network, large)
+}
+
 #[test]
 fn readers_that_take_all_the_room_do_not_keep_others_from_a_block() {
-    let network = Network::ready(2);
-    let (node, large) = (&network.nodes[0], noise(1, 8 << 20));
-    node.publish(1, &large);
-    node.await_bytes(1, &large);
-    network.spread([2]);
-    let begin_reading = || {
-        let mut stream = TcpStream::connect(node.files.api).unwrap();
-        stream.set_read_timeout(Some(PATIENCE)).unwrap();
-        let request = "GET /v1/blocks/1 HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n";
-        stream.write_all(request.as_bytes()).unwrap();
-        let mut status = [0; 12];
-        stream.read_exact(&mut status).unwrap();
-        assert_eq!(&status, b"HTTP/1.1 200");
-        stream
-    };
-    let gets_all = |mut stream: TcpStream| {
-        let mut rest = Vec::new();
-        stream.read_to_end(&mut rest).is_ok() && rest.ends_with(&large)
-    };
+    let (network, large) = network_with_a_large_block();
+    let node = &network.nodes[0];
     // Sixteen fill the room, and four more the spare room until they are cut off.
-    let mut slow: Vec<_> = (0..20).map(|_| begin_reading()).collect();
+    let mut slow: Vec<_> = (0..20).map(|_| begin_reading(node, true)).collect();
     node.await_blocks([2]);
     assert!(node.block(2).body == block(2));
     node.await_bytes(1, &large);
-    assert!(gets_all(slow.swap_remove(0)), "a reader that had room was cut off");
+    assert!(gets_all(slow.swap_remove(0), &large), "a reader that had room was cut off");
+}
+
+#[test]
+fn any_number_of_slow_readers_of_one_block_take_its_room_once() {
+    let (network, large) = network_with_a_large_block();
+    let slow: Vec<_> = (0..60).map(|_| begin_reading(&network.nodes[0], false)).collect();
+    assert!(network.nodes[0].block(2).body == block(2));
+    assert!(slow.into_iter().all(|stream| gets_all(stream, &large)));
+}
+
+#[test]
+fn the_nodes_own_client_passes_readers_that_wait_for_room() {
+    let (network, large) = network_with_a_large_block();
+    let node = &network.nodes[0];
+    let _with_room: Vec<_> = (0..20).map(|_| begin_reading(node, true)).collect();
+    let waiting = ask_slowly(node, true);
+    let own = node.request("GET", "/v1/blocks/1", &[("authorization", &node.bearer())], &[]);
+    waiting.set_nonblocking(true).unwrap();
+    assert!(waiting.peek(&mut [0]).is_err(), "the reader that came first was answered first");
+    assert!(own.body == large);
 }
 
 #[test]
