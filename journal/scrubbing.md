@@ -28,9 +28,9 @@ A part that fails leads to a read of the whole block, which alone declares a fil
 ## Other mismatches with what the code uses
 
 Mended: a client looked the node's name up again for each request, the metrics lacked the process's CPU and memory, and the manual named no disk requests. Direct writes now end at the system's page size, which no kernel with larger pages has tested.
+Time for which a CPU quota throttled a sync was blamed on the disk. A quota stops the packet thread too, so its late timers now come off the sync, and `cpu.stat` is not needed. That has only a unit test.
 
 | Not mended | Why |
 |---|---|
-| Time for which a CPU quota throttles a sync is blamed on the disk. | It needs `cpu.stat` in the trace. |
 | A socket asks for 4 MiB, whatever `rmem_max` allows. | A larger buffer also lets a starved node fall further behind, and that is unmeasured. |
 | `malloc_trim` holds the heap's lock, once in ten minutes. | Another thread would hold the same lock. |

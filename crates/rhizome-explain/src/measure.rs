@@ -184,12 +184,15 @@ impl Measure {
             }
             Measure::Sync => {
                 let stages = life.blocks.get(&window.height)?;
-                match stages.saving {
-                    Some(saving) => {
-                        Some(stages.live.map_or(life.to, |live| live.whole_at()) - saving)
-                    }
-                    None => Some(stages.stored.unwrap_or(life.to) - stages.storing?),
-                }
+                let (from, to) = match stages.saving {
+                    Some(saving) => (saving, stages.live.map_or(life.to, |live| live.whole_at())),
+                    None => (stages.storing?, stages.stored.unwrap_or(life.to)),
+                };
+                // A pause or a CPU quota stops the disk's threads with the packet thread.
+                let meanwhile = life.samples(None, Window { from, to, ..window }).iter();
+                let stalled: f64 =
+                    meanwhile.filter_map(|sample| sample.get(Quantity::Stalled)).sum();
+                Some((to - from - stalled).max(0.0))
             }
             Measure::Silence => quantile(values(Quantity::Silence), 1.0),
             Measure::Neighbours => {
@@ -283,5 +286,29 @@ impl Measure {
             Measure::FirstHopDistance | Measure::Distance => &[Phase::Hops, Phase::Repair],
             _ => &[Phase::Waiting, Phase::Uplink, Phase::Hops, Phase::Repair],
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rhizome_link::Time;
+    use rhizome_trace::{Member, Recorder, Stage};
+
+    use super::*;
+
+    #[test]
+    fn the_time_for_which_a_process_stood_still_is_not_its_disks() {
+        let sync_ms = |stalled_ms| {
+            let (recorder, at) =
+                (Recorder::new(1 << 20), |ms: u64| Time::from_nanos(ms * 1_000_000));
+            recorder.introduce(Member { id: 1, key: [1; 32], address: String::new(), name: None });
+            recorder.state(at(900), None, &[(Quantity::Stalled, Some(500.0))]);
+            recorder.stage(at(1000), 1, Stage::Storing);
+            recorder.stage(at(1096), 1, Stage::Stored);
+            recorder.state(at(1140), None, &[(Quantity::Stalled, Some(stalled_ms))]);
+            let life = Life::new(recorder.snapshot(0)).unwrap();
+            Measure::Sync.read(&life, None, Window::of_block(1, 500.0, 1096.0)).unwrap().round()
+        };
+        assert_eq!([sync_ms(0.0), sync_ms(85.0)], [96.0, 11.0]);
     }
 }
