@@ -15,4 +15,4 @@ Blocks that meet no congestion raise that rate. See `crates/rhizome-congestion/s
 
 **Cost.** On a line that does carry 2,400 Mbit/s, with over about 2 ms of jitter, the first bursts of over about 4 MB end more slowly. That was not measured.
 
-**What is left.** The rate itself stays too high until blocks cut it. Longer trains under jitter would find the true one, at the price of more padding and of drops at every first start. That was not tried.
+**What is left.** The rate itself stays too high until blocks cut it. With `preview.slack`, [longer trains](../filters-reordering-and-full-uplinks.md#trains-under-jitter) find the true one.

@@ -19,6 +19,7 @@ use super::baseline::Baselines;
 use super::brim::Brim;
 use super::limit::{ALIKE, Effect, FLOOR, Limit, Policy, SEARCH_STEP};
 use super::peak::LAPSE;
+use super::policer::{LONGEST_SPELL, Policer};
 use super::sample::{Common, Evidence, Sample};
 use super::{FIRST_GUESS, Host, IDLE_AFTER, INTERVAL, MIN_LINK_PACKETS};
 use crate::slot::{Slot, Slots, median};
@@ -157,7 +158,10 @@ impl Meter {
 
 struct InboundLink {
     path: Meter,
+    policer: Policer,
     useful: RecentRate,
+    /// When the last piece came, useful or not.
+    piece_at: Time,
     /// The link's counts of packets and losses so far.
     totals: Losses,
     /// `totals` when the downlink's interval began.
@@ -188,6 +192,10 @@ pub(super) struct DownlinkControl {
     /// The highest rate of arrivals in any interval. It fades.
     peak: f64,
     peak_fades_at: Time,
+    /// When the [policers'](Policer) spell began.
+    spell_at: Time,
+    /// See [`Congestion::with_slack`](super::Congestion::with_slack).
+    pub has_slack: bool,
     last_received: Time,
 }
 
@@ -267,12 +275,16 @@ impl DownlinkControl {
     pub fn join(&mut self, now: Time, slot: Slot, totals: Losses) {
         self.baselines.join(slot);
         let path = Meter::new(Limit::new(now, PATH, self.ceiling, self.ceiling));
+        let mut policer = Policer::default();
+        policer.begin_spell(totals, &path.limit);
         let (useful, at_downlink_start, at_path_start) = (RecentRate::default(), totals, totals);
         self.links.insert(
             slot,
             InboundLink {
                 path,
+                policer,
                 useful,
+                piece_at: Time::ZERO,
                 totals,
                 at_downlink_start,
                 at_path_start,
@@ -296,6 +308,7 @@ impl DownlinkControl {
         let bytes = bytes + excess as usize;
         self.meter.count(now, bytes);
         link.path.count(now, bytes);
+        link.piece_at = now;
         if is_useful {
             self.last_received = now;
             self.useful.add(now, bytes);
@@ -316,6 +329,7 @@ impl DownlinkControl {
         }
         // Many paths may share a bottleneck and lapse together, so a low limit returns in two steps.
         let paths = self.links.values_mut().map(|link| {
+            link.policer.hold(now, &mut link.path.limit);
             let usual = PATH.usual.min(3.0 * link.path.limit.rate());
             (&mut link.path, usual)
         });
@@ -334,7 +348,10 @@ impl DownlinkControl {
             link.excess = inward.excess_bytes;
             if host.is_idle {
                 link.charged = link.excess;
-                self.baselines.record_idle(slot, new.packets, new.lost, inward.queue);
+                // A narrow path is still sending when the others have finished, and its drops are not random.
+                if !self.has_slack || now - link.piece_at >= IDLE_AFTER {
+                    self.baselines.record_idle(slot, new.packets, new.lost, inward.queue);
+                }
                 // A path has room at the end of a block only because other links have finished.
                 link.path.limit.end_search();
             }
@@ -350,8 +367,29 @@ impl DownlinkControl {
                 link.at_path_start = link.totals;
             }
         }
+        if self.has_slack && (host.is_idle || now - self.spell_at >= LONGEST_SPELL) {
+            self.end_spell(now);
+        }
         let effect = self.judge_downlink(now, stats, host);
         u64::from(effect == Some(Effect::Cut)) + self.judge_paths(now, stats, host)
+    }
+
+    fn end_spell(&mut self, now: Time) {
+        let losses = self.links.values().filter_map(|link| link.policer.loss(link.totals));
+        // Two other links must outvote each one.
+        let usual = median(losses.clone()).filter(|_| losses.count() >= 3);
+        for (slot, InboundLink { policer, path, totals, .. }) in self.links.iter_mut() {
+            if let Some(usual) = usual {
+                policer.end_spell(
+                    now,
+                    *totals,
+                    usual.max(self.baselines.loss(slot)),
+                    &mut path.limit,
+                );
+            }
+            policer.begin_spell(*totals, &path.limit);
+        }
+        self.spell_at = now;
     }
 
     pub fn take_decisions(&mut self) -> impl Iterator<Item = (Quantity, Option<Slot>, Decision)> {

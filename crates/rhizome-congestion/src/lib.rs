@@ -34,8 +34,8 @@ mod downlink;
 pub mod fixtures;
 mod limit;
 mod peak;
+mod policer;
 mod probe;
-mod reorder;
 mod rival;
 mod sample;
 pub mod slot;
@@ -56,7 +56,6 @@ pub use self::calm::CalmLoss;
 use self::downlink::DownlinkControl;
 use self::limit::{DROPS, SEARCH_STEP};
 pub use self::probe::PADDING_LEN;
-pub use self::reorder::Reordering;
 use self::rival::{IdleQueues, Rivals};
 use self::stall::Stalls;
 use self::uplink::UplinkControl;
@@ -142,6 +141,13 @@ impl Congestion {
             updated_at: Time::ZERO,
             sets_grants: true,
         }
+    }
+
+    /// Turns on three rules. A limit that a backlog keeps full is tested even if too few links carry that backlog to judge
+    /// it. Trains outlast jitter, which leaves no work for the [`brake`]. And a path remembers its [`policer`].
+    pub fn with_slack(mut self, is_on: bool) -> Congestion {
+        (self.uplink.has_slack, self.downlink.has_slack) = (is_on, is_on);
+        self
     }
 
     pub fn join(&mut self, now: Time, slot: Slot, stats: &LinkStats) {

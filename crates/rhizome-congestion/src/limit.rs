@@ -242,6 +242,11 @@ impl Limit {
         }
     }
 
+    /// Keeps trains from lowering the present rate.
+    pub fn take_as_proven(&mut self) {
+        self.proven = self.proven.max(self.rate);
+    }
+
     /// Makes the next traffic try a much higher rate.
     pub fn start_search(&mut self) {
         self.step = self.step.max(SEARCH_STEP);

@@ -7,6 +7,7 @@
 //! - in a *search*, which doubles the rate until a train is congested, as at the first start;
 //! - every few seconds while blocks flow and the rate is *slow*, below the first guess, and sooner after
 //!   a deep cut. A node that has had no blocks sends it as the next one begins;
+//! - between pieces, if a backlog keeps the limit full and cannot judge it, as when few links carry it;
 //! - otherwise when blocks have earned one, and none has confirmed the rate.
 //!
 //! Invariant: no train is faster than the ceiling, and trains that show nothing become ever rarer.
@@ -39,6 +40,15 @@ const EARNED_BY: usize = 512 << 20;
 /// No train is faster than this many bit/s, which is about what a relay's packet thread carries. Padding costs its
 /// receiver far less than pieces do, so only blocks may raise the rate further. See `journal/large-blocks.md`.
 pub(super) const FASTEST: f64 = 2.4e9;
+
+/// What blocks are doing to the uplink.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Load {
+    Idle,
+    Busy,
+    /// Blocks keep the limit full and cannot raise it, so a pause may never come.
+    Pressed,
+}
 
 /// What a train is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -163,12 +173,18 @@ impl Probe {
     }
 
     /// Starts a train if one is due. Call it while no other is under way or awaits its verdict.
-    pub fn start_if_due(&mut self, now: Time, limit: &Limit, is_idle: bool, wander: Duration) {
+    /// No train is briefer than `shortest`.
+    pub fn start_if_due(&mut self, now: Time, limit: &Limit, load: Load, shortest: Duration) {
+        let (is_idle, is_pressed) = (load == Load::Idle, load == Load::Pressed);
         let (is_slow, is_stale) = (limit.is_slow(), now - limit.confirmed_at() > LAPSE);
         // A train delays a block, so a busy node sends one only if that could double its rate. Even
         // then it waits a little for a pause.
         let has_fallen = is_slow && limit.rate() < limit.uncut() / 2.0;
-        let is_urgent = has_fallen || (is_stale && limit.is_very_slow());
+        let is_urgent = has_fallen || is_pressed || (is_stale && limit.is_very_slow());
+        if is_pressed {
+            self.backoff = self.backoff.min(2 * LAPSE);
+            self.due_at = self.due_at.min(now + self.backoff);
+        }
         if now < self.due_at || !(is_idle || (is_urgent && now - self.due_at >= self.backoff / 8)) {
             return;
         }
@@ -181,6 +197,7 @@ impl Probe {
             Some(Purpose::Guess) => Purpose::Guess,
             _ if limit.rate() >= (1.0 - FIRST_STEP) * most || (is_policed && !is_slow) => return,
             Some(purpose) => purpose,
+            None if is_pressed && !is_slow => Purpose::Check,
             None if self.earned.unwrap_or(0) <= if is_slow { 0 } else { EARNED_BY } => return,
             None if has_fallen || has_woken || (is_slow && is_stale && is_policed) => {
                 Purpose::Return
@@ -200,10 +217,7 @@ impl Probe {
         let packets = packets_in(INTERVAL).clamp(TRAIN_PACKETS.0, TRAIN_PACKETS.1);
         // A smaller step needs a longer train to build a queue or to empty a policer's bucket.
         let packets_left = if purpose == Purpose::Check { 2 * packets } else { packets };
-        // Delays that wander hide the queue of a short train, which would then pass at any rate. A train
-        // that lasts as long as congestion must overflows the queue, or makes one that stands out.
-        let packets_left =
-            if wander.is_zero() { packets_left } else { packets_left.max(packets_in(HOLD)) };
+        let packets_left = packets_left.max(packets_in(shortest));
         self.train = Some(Train { purpose, rate, packets_left, run: packets.div_ceil(RUNS) });
         if self.next.is_none() {
             (self.searched, self.guess_loss) = (0, 0.0);

@@ -14,6 +14,8 @@ struct Node {
     ms: u64,
     /// The rate of a policer on its uplink.
     uplink: f64,
+    /// The rate of a queue on its uplink, and when that will be empty.
+    queue: Option<(f64, Time)>,
     /// The neighbours in the first so many slots claim that the uplink passes the share `lie`, at any rate.
     liars: usize,
     lie: f64,
@@ -35,7 +37,17 @@ impl Node {
         // The links do not lose their packets in step.
         let carried = std::array::from_fn(|slot| [slot as f64 / 12.0; 2]);
         let uplink = uplink_mbit * MBIT;
-        Node { congestion, stats, ms: 0, uplink, liars: 0, lie: 0.14, carried, padding_bytes: 0 }
+        Node {
+            congestion,
+            stats,
+            ms: 0,
+            uplink,
+            queue: None,
+            liars: 0,
+            lie: 0.14,
+            carried,
+            padding_bytes: 0,
+        }
     }
 
     fn lost(&mut self, slot: Slot, direction: usize, packets: u64, passed: f64) -> u64 {
@@ -54,7 +66,12 @@ impl Node {
         (outward.sent, outward.settled, outward.lost) =
             (numbers.end, numbers.end, outward.lost + lost);
         if class != Class::Control {
-            outward.bulk_queue = Some((numbers.end - 1, Duration::ZERO));
+            let wait = self.queue.as_mut().map_or(Duration::ZERO, |(rate, empty_at)| {
+                let bits = (packets as usize * PACKET_BYTES * 8) as f64;
+                *empty_at = now.max(*empty_at) + Duration::from_secs_f64(bits / *rate);
+                *empty_at - now
+            });
+            outward.bulk_queue = Some((numbers.end - 1, wait));
         }
         self.congestion.sent(now, slot, class, numbers, packets as usize * PACKET_BYTES);
     }
@@ -418,4 +435,35 @@ fn the_delays_of_a_starved_host_are_not_wander() {
         !node.congestion.wander().is_zero()
     };
     assert!(wanders(|_| {}) && !wanders(starve));
+}
+
+fn with_slack(mut node: Node, is_on: bool) -> Node {
+    node.congestion = node.congestion.with_slack(is_on);
+    node
+}
+
+#[test]
+fn a_limit_that_a_backlog_to_one_neighbour_keeps_full_finds_the_line() {
+    let flood_one = |node: &mut Node| {
+        if !node.congestion.wants_padding() {
+            let rate = node.congestion.uplink_rate() as f64;
+            node.send(at(node.ms), 0, Class::Bulk, packets_in_a_step(rate), node.uplink / rate);
+        }
+    };
+    let found = |is_on, known, host: fn(&mut Node)| {
+        let mut node = with_slack(Node::restarted(f64::INFINITY, None, known), is_on);
+        node.queue = Some((1000.0 * MBIT, Time::ZERO));
+        node.run(3000, starve);
+        node.run(20_000, |node| {
+            host(node);
+            flood_one(node);
+        });
+        node.uplink_mbit()
+    };
+    let remembered = Rates { uplink_mbit: Some(250), downlink_mbit: None };
+    assert_eq!(found(false, Rates::default(), |_| {}), 200.0);
+    assert_eq!(found(false, remembered, |_| {}), 250.0);
+    assert_near(found(true, Rates::default(), |_| {}), 1000.0);
+    assert_near(found(true, remembered, |_| {}), 1000.0);
+    assert_near(found(true, Rates::default(), starve), 1000.0);
 }

@@ -13,9 +13,9 @@ use rhizome_trace::Decision;
 
 use super::baseline::Baselines;
 use super::brake::Brake;
-use super::limit::{ALIKE, Bottleneck, Effect, HOLD, Limit, Policy};
+use super::limit::{ALIKE, Bottleneck, Effect, HOLD, Limit, Policy, SEARCH_STEP};
 use super::peak::LAPSE;
-use super::probe::Probe;
+use super::probe::{Load, Probe};
 use super::sample::{Common, Evidence, SLIGHT_QUEUE, Sample};
 use super::{FIRST_GUESS, Host, INTERVAL, MIN_LINK_PACKETS};
 use crate::slot::{PerSlot, Slot, Slots};
@@ -35,6 +35,9 @@ pub(super) const POLICY: Policy = Policy {
 
 /// The most intervals that await their feedback.
 const MAX_INTERVALS: usize = 64;
+/// The uplink is *pressed* once blocks have filled its limit for this long, and no sample has judged it. That is mostly
+/// because too few links carry them.
+const PRESSED_AFTER: Duration = Duration::from_millis(500);
 
 /// What one link carried in one interval.
 #[derive(Clone, Debug, Default)]
@@ -92,6 +95,10 @@ pub(super) struct UplinkControl {
     queue: (Time, f64),
     last_sent: Time,
     last_padded: Slot,
+    /// For how long the limit has been full and unjudged, less the time for which it has not.
+    unjudged: Duration,
+    /// See [`Congestion::with_slack`](super::Congestion::with_slack).
+    pub has_slack: bool,
 }
 
 impl UplinkControl {
@@ -269,8 +276,12 @@ impl UplinkControl {
         if let Some(rivals) = host.rivals {
             self.limit.record_idle(now, rivals.on_uplink);
         }
+        if host.is_idle {
+            self.unjudged = Duration::ZERO;
+        }
         let (mut cuts, mut narrow) = (0, Slots::default());
         while let Some((interval, links)) = self.poll_answered(now, host) {
+            self.record_load(&interval);
             let Some(mut sample) = self.sample(&interval, &links) else { continue };
             if self.limit.is_of_the_cores(&sample, host) {
                 continue;
@@ -280,6 +291,9 @@ impl UplinkControl {
             }
             let before = self.limit.rate();
             let (effect, common) = (self.limit.update(now, &sample), sample.common.at_best);
+            if !(sample.is_train || matches!(effect, Effect::Unclear | Effect::Disputed)) {
+                self.unjudged = Duration::ZERO;
+            }
             let is_heavy = common.survival < ALIKE || common.queue_exceeds(2.0 * SLIGHT_QUEUE);
             if sample.is_train {
                 narrow = narrow_paths(&interval, &links, &sample);
@@ -308,15 +322,62 @@ impl UplinkControl {
         if !(awaits_train || self.probe.is_sending()) && self.witnesses().count() > 0 {
             self.limit.expire(now, POLICY.usual);
             let is_idle = host.is_idle && !self.awaits_feedback();
+            let is_pressed = self.has_slack && self.unjudged >= PRESSED_AFTER;
+            let load = if is_idle {
+                Load::Idle
+            } else if is_pressed {
+                Load::Pressed
+            } else {
+                Load::Busy
+            };
+            if is_pressed && host.is_starved {
+                self.limit.take_as_proven();
+            }
             // The train of a starved host would measure its cores, so it is risked only where little can be lost.
-            if !host.is_starved || self.limit.is_very_slow() {
-                self.probe.start_if_due(now, &self.limit, is_idle, host.wander);
+            if !host.is_starved || self.limit.is_very_slow() || is_pressed {
+                self.probe.start_if_due(now, &self.limit, load, self.shortest_train(host));
             }
         }
-        // A train's queue counts only beyond the slack and the jitter. Where delays wander, trains are long enough.
-        let hidden = POLICY.slack[1] + self.baselines.usual_queue();
-        self.brake.update(now, self.limit.rate(), if host.wander.is_zero() { hidden } else { 0.0 });
+        // Where delays wander, trains are long enough.
+        let are_trains_short = !self.has_slack && host.wander.is_zero();
+        self.brake.update(
+            now,
+            self.limit.rate(),
+            if are_trains_short { self.hidden_queue() } else { 0.0 },
+        );
         (cuts, narrow)
+    }
+
+    /// The seconds of a train's queue that do not count: the slack and the jitter.
+    fn hidden_queue(&self) -> f64 {
+        POLICY.slack[1] + self.baselines.usual_queue()
+    }
+
+    /// How long a train must last, or it would pass at any rate.
+    fn shortest_train(&self, host: Host) -> Duration {
+        if !host.wander.is_zero() {
+            // A train that lasts as long as congestion must overflows the queue, or makes one that stands out.
+            HOLD
+        } else if self.has_slack && self.baselines.usual_queue() > SLIGHT_QUEUE / 4.0 {
+            // A train that is a step too fast then makes a queue which shows.
+            Duration::from_secs_f64(self.hidden_queue() / SEARCH_STEP).min(INTERVAL)
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    fn record_load(&mut self, interval: &Interval) {
+        if interval.is_train {
+            return;
+        }
+        let length = interval.end - interval.start;
+        let is_full =
+            interval.bytes as f64 * 8.0 >= ALIKE * ALIKE * interval.limit * length.as_secs_f64();
+        self.unjudged = if is_full {
+            (self.unjudged + length).min(2 * PRESSED_AFTER)
+        } else {
+            self.unjudged.saturating_sub(length)
+        };
     }
 
     fn read(&mut self, slot: Slot, feedback: Outward, is_idle: bool) {

@@ -23,11 +23,14 @@ const MAX_WANDER: Duration = Duration::from_millis(250);
 pub(super) struct Wander {
     /// By how much the delay of the median link exceeds its least, on average.
     jitter: Duration,
+    /// By how long the median link's packets are overtaken. Few reports are, but each generation waits for its last packet.
+    overtaken_by: Duration,
 }
 
 impl Wander {
     pub fn update(&mut self, stats: &Slots<LinkStats>, is_idle: bool) {
         let usual = |queue: fn(&LinkStats) -> Duration| median(stats.values().map(queue));
+        self.overtaken_by = usual(|link| link.inward.overtaken_by).unwrap_or_default();
         let latest = usual(|link| link.outward.queue).min(usual(|link| link.inward.queue));
         // Blocks make queues of their own, so a busy node can learn only that the jitter has fallen.
         let most = if is_idle { Duration::MAX } else { self.jitter };
@@ -36,7 +39,7 @@ impl Wander {
 
     pub fn along_route(&self) -> Duration {
         // Trains and timeouts allow for one turn of the packet thread at each hop in any case.
-        (self.jitter.saturating_sub(MAX_TURN) * HOPS).min(MAX_WANDER)
+        (self.jitter.max(self.overtaken_by).saturating_sub(MAX_TURN) * HOPS).min(MAX_WANDER)
     }
 }
 

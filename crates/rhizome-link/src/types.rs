@@ -158,6 +158,8 @@ pub struct Inward {
     pub losses: Losses,
     /// How long the newest control packet waited in queues.
     pub queue: Duration,
+    /// By how long packets are overtaken, if many are by over 30 ms.
+    pub overtaken_by: Duration,
     /// The peer says that its own uplink is congested, so the path is not to blame.
     pub is_sender_congested: bool,
     /// The peer says that it is so short of CPU that it reads its socket late.

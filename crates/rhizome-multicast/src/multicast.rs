@@ -72,7 +72,8 @@ impl<B: Backend> Multicast<B> {
         let votes = Votes::new(now, &seed);
         let mut secret_rng = StdRng::from_seed(seed);
         let mut rng = SmallRng::from_rng(&mut secret_rng);
-        let congestion = Congestion::new(config.uplink_mbit, config.downlink_mbit, recovered.rates);
+        let congestion = Congestion::new(config.uplink_mbit, config.downlink_mbit, recovered.rates)
+            .with_slack(config.tuning.preview.slack);
         let uplink = congestion.uplink_rate();
         let known: Vec<_> =
             recovered.neighbours.iter().filter_map(|key| roster.find(key)).collect();
@@ -84,6 +85,7 @@ impl<B: Backend> Multicast<B> {
             Overlay::offering(offer, now, &config.identity, me, Arc::clone(roster), &known, seed)
                 .with_pins(&config.pins)
                 .with_tuning(tuning.overlay)
+                .with_slack(tuning.preview.slack)
                 .with_trace(around.trace.clone());
         overlay.set_may_wait(may_wait);
         let mut out = Output::new(Uplink::new(uplink));

@@ -78,7 +78,7 @@ impl Neighbourhood {
         link: LinkStats,
         binding_key: [u8; 32],
     ) -> Option<Slot> {
-        let slot = self.neighbours.join(now, peer, link, binding_key)?;
+        let slot = self.neighbours.join(now, peer, link, binding_key, self.tuning.preview.slack)?;
         self.congestion.join(now, slot, &link);
         if !self.neighbours.get(slot)?.is_source() {
             self.congestion.disregard(slot);

@@ -8,14 +8,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rhizome_link::{Budget, LinkStats, PeerId, Time};
+use rhizome_link::{Budget, LinkStats, PeerId, Reordering, Time};
 use rhizome_overlay::Role;
 use rhizome_wire::wire::Frame;
 
 use crate::slot::{Slot, Slots};
 pub use crate::time::SILENT_AFTER;
 use crate::time::{LIVE_FOR, ON_TIME, RUN_SLACK};
-use rhizome_congestion::{CalmLoss, LinkRates, Reordering};
+use rhizome_congestion::{CalmLoss, LinkRates};
 
 /// The greatest age that a live header is believed to have. An honest one crosses the world in
 /// less, and a false age would make everyone who hears it treat the block as stale. The one-way
@@ -249,6 +249,7 @@ impl Neighbours {
         (id, role): (PeerId, Role),
         link: LinkStats,
         binding_key: [u8; 32],
+        waits_long: bool,
     ) -> Option<Slot> {
         let slot = self.slots.first_free()?;
         let neighbour = Neighbour {
@@ -263,7 +264,7 @@ impl Neighbours {
             outage_at: None,
             lagged_at: None,
             run_last: 0,
-            order: Reordering::default(),
+            order: Reordering::new(waits_long),
             calm: CalmLoss::default(),
             latest: 0,
             read_at: now,

@@ -9,7 +9,7 @@ use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::{Arithmetic, Run};
 use rhizome_trace::{Event, Quantity};
 
-use crate::{assert_held, assert_never_broken, on_many_seeds, play, scenario};
+use crate::{assert_held, assert_never_broken, on_many_seeds, play, play_with_slack, scenario};
 
 /// Twelve nodes, half of them in Europe, with no random loss.
 const TWELVE: &str = r#"
@@ -133,6 +133,36 @@ fn reordering_is_not_taken_for_loss() {
         report.received_ratio.expect("traffic").p50
     };
     assert!(received(0.3) < 1.05 * received(0.0));
+}
+
+#[test]
+fn packets_that_are_overtaken_by_far_cost_no_redundancy() {
+    let scenario = scenario(
+        r#"
+        nodes = 4
+        blocks = 10
+        links.loss = 0
+        fault = [{ at_s = 1, do = "links", set = { reorder = 0.5, reorder_ms = 120 } }]
+        "#,
+    );
+    assert_held(&scenario, &play_with_slack(&scenario), &["lean", "on-time"]);
+}
+
+#[test]
+fn trains_outlast_the_jitter_that_would_hide_their_queue() {
+    let links = "links = { loss = 0.1, jitter_ms = 8, reorder = 0.1, reorder_ms = 10 }";
+    let run = play_with_slack(&scenario(&format!("nodes = 14\nmbit = 1000\nblocks = 1\n{links}")));
+    for trace in &run.traces {
+        let limits =
+            trace.records().filter_map(|record| match record.expect("a whole record").event {
+                Event::Decided { quantity: Quantity::UplinkLimit, decision, .. } => {
+                    Some(decision.to as u32)
+                }
+                _ => None,
+            });
+        let found = limits.last().expect("a search");
+        assert!((800..1300).contains(&found), "{found} Mbit/s");
+    }
 }
 
 #[test]

@@ -26,8 +26,8 @@ const LONGEST_RUN: u64 = 12;
 /// A longer run during which nothing at all arrived for this long is not congestion either: a full
 /// queue still lets packets through at its own rate.
 const OUTAGE_SILENCE: Duration = Duration::from_millis(45);
-/// On a very fast link a packet this far behind is counted before it leaves the replay window.
-const LONGEST_WAIT: u64 = 1000;
+/// On a very fast link a packet is counted once it is this close to leaving the replay window.
+const LAST_MARGIN: u64 = 984;
 /// What the node's other links are worth as a guess at this one, in packets.
 const PRIOR_SAMPLES: f32 = 32.0;
 
@@ -86,10 +86,12 @@ impl LossMeter {
         }
     }
 
-    /// Counts the packets that had been sent by the last call. Call it at every tick. Padding is
+    /// Counts the packets that had been sent by the last call. Call it at every tick. Those from
+    /// `awaited` on may have been overtaken, and are left for later. Padding is
     /// meant to overflow a queue, so while it is `padded` the losses say nothing about the link.
-    pub fn update(&mut self, window: &ReplayWindow, padded: bool) {
-        let until = self.overdue.max(window.end().saturating_sub(LONGEST_WAIT));
+    pub fn update(&mut self, window: &ReplayWindow, awaited: u64, padded: bool) {
+        let leaving = window.end().saturating_sub(window.reach() - LAST_MARGIN);
+        let until = self.overdue.min(awaited).max(leaving).max(self.counted);
         for number in self.counted.max(window.start())..until {
             if self.outage.contains(&number) {
                 continue;

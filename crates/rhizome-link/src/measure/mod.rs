@@ -3,9 +3,11 @@
 
 mod delay;
 mod loss;
+mod order;
 mod send_log;
 
 pub(crate) use delay::Delay;
 pub use loss::MAX_LOSS;
 pub(crate) use loss::{Estimate, LossMeter};
+pub use order::Reordering;
 pub(crate) use send_log::SendLog;

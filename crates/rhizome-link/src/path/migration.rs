@@ -5,13 +5,14 @@
 //! stopped working, so someone who copies packets and races them from elsewhere cannot divert it.
 //!
 //! The link sends from the address of this host that the peer sends to. While it fails, it also tries this
-//! host's other lines.
+//! host's other lines. So it does while its path carries small packets and no pieces.
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
 
 use rand::{Rng, RngExt};
 
+use super::mtu::RETRY_BLOCKED_EVERY;
 use crate::time::LONGEST_RTT;
 use crate::{Addresses, Lines, Route, Time};
 
@@ -30,6 +31,7 @@ pub(super) struct Migration {
     /// Oldest first.
     challenges: VecDeque<Challenge>,
     return_at: Time,
+    escape_at: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -43,7 +45,15 @@ impl Migration {
     /// The handshake has shown that the peer receives by `route`.
     pub fn new(route: Route, listed: Addresses) -> Migration {
         let (arrival, challenges) = (route.local, VecDeque::new());
-        Migration { route, listed, source: None, arrival, challenges, return_at: Time::ZERO }
+        Migration {
+            route,
+            listed,
+            source: None,
+            arrival,
+            challenges,
+            return_at: Time::ZERO,
+            escape_at: Time::ZERO,
+        }
     }
 
     #[inline]
@@ -83,9 +93,32 @@ impl Migration {
         }
         // The next try comes when these challenges have lapsed.
         self.return_at = now + LONGEST_RTT;
+        self.challenge_others(now, failing, source, lines, rng)
+    }
+
+    /// The challenges to send now from a path that carries no pieces. They are to be of full size, so none goes to a
+    /// source that is not listed.
+    pub fn poll_escapes(&mut self, now: Time, lines: Lines, rng: &mut impl Rng) -> Vec<Challenge> {
+        if now < self.escape_at {
+            return Vec::new();
+        }
+        self.escape_at = now + RETRY_BLOCKED_EVERY;
+        self.challenge_others(now, true, None, lines, rng)
+    }
+
+    /// Challenges the other listed addresses from each line, and perhaps the link's own from the other lines.
+    fn challenge_others(
+        &mut self,
+        now: Time,
+        with_own_address: bool,
+        source: Option<Route>,
+        lines: Lines,
+        rng: &mut impl Rng,
+    ) -> Vec<Challenge> {
+        let (current, listed) = (self.route, self.listed);
         self.challenges.retain(|challenge| now - challenge.first_sent < LONGEST_RTT);
         let others = listed.iter().filter(|&address| address != current.remote);
-        let remotes = others.chain(failing.then_some(current.remote));
+        let remotes = others.chain(with_own_address.then_some(current.remote));
         let candidates = remotes.flat_map(|remote| lines.routes(remote)).chain(source);
         let room = MAX_CHALLENGES * (1 + lines.0.iter().count());
         let candidates = candidates.filter(|&route| route != current);

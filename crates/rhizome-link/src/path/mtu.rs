@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use crate::Time;
 
-/// What IPv6 guarantees. A path that carries less is not supported.
-const BASE: usize = 1280;
+/// What IPv6 guarantees. A path that carries less is *blocked*.
+pub(super) const BASE: usize = 1280;
 /// A search tries every multiple of this up to Ethernet's MTU, and the network's own.
 const STEP: usize = 20;
 const ETHERNET: usize = 1500;
@@ -30,11 +30,15 @@ const SEARCH_PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_sec
 /// Between searches, a link that carries bulk tries the network's MTU alone this often. Below that size
 /// every piece is fragmented, and heavy loss of large packets may have been taken for a narrow path.
 const RETRY_CEILING_EVERY: Duration = Duration::from_millis(100);
+/// How often a blocked path is probed, and the peer's other addresses are tried.
+pub(super) const RETRY_BLOCKED_EVERY: Duration = Duration::from_millis(200);
 
 pub(super) struct MtuDiscovery {
     /// The network's MTU.
     ceiling: usize,
     mtu: usize,
+    /// Not even the probes of [`BASE`] are answered.
+    is_blocked: bool,
     /// Probes of `mtu` since the last that was answered.
     unanswered: u8,
     confirm_at: Time,
@@ -53,6 +57,7 @@ impl MtuDiscovery {
         MtuDiscovery {
             ceiling,
             mtu: ceiling,
+            is_blocked: false,
             unanswered: 0,
             confirm_at: Time::ZERO,
             packets_since_confirmed: 0,
@@ -80,6 +85,16 @@ impl MtuDiscovery {
         self.is_busy = true;
     }
 
+    #[inline]
+    pub fn is_blocked(&self) -> bool {
+        self.is_blocked
+    }
+
+    /// Confirms the size in use without waiting for its turn.
+    pub fn confirm_soon(&mut self) {
+        self.packets_since_confirmed = CONFIRM_EVERY_PACKETS;
+    }
+
     /// Whether so many probes are unanswered that the next should follow quickly.
     #[inline]
     pub fn is_suspect(&self) -> bool {
@@ -89,6 +104,7 @@ impl MtuDiscovery {
     /// Takes the peer's word that a probe of this size arrived.
     pub fn handle_ack(&mut self, now: Time, size: usize) {
         if size >= self.mtu {
+            self.is_blocked = false;
             self.mtu = size.min(self.ceiling);
             (self.unanswered, self.packets_since_confirmed) = (0, 0);
             self.confirm_at = now + CONFIRM_EVERY;
@@ -96,10 +112,18 @@ impl MtuDiscovery {
     }
 
     /// The sizes to probe now, largest first. Call it only when a small packet has got through
-    /// since the last call, so that an outage is not taken for a narrow path.
-    pub fn poll_probes(&mut self, now: Time, rtt: Duration) -> Vec<usize> {
+    /// since the last call, so that an outage is not taken for a narrow path. Unless it `doubts_base`, no path
+    /// is found blocked.
+    pub fn poll_probes(&mut self, now: Time, rtt: Duration, doubts_base: bool) -> Vec<usize> {
+        if self.is_blocked {
+            if now < self.confirm_at {
+                return Vec::new();
+            }
+            self.confirm_at = now + RETRY_BLOCKED_EVERY;
+            return vec![self.mtu];
+        }
         let worn = self.unanswered == 0 && self.packets_since_confirmed >= CONFIRM_EVERY_PACKETS;
-        let confirming = self.mtu > BASE && (now >= self.confirm_at || worn);
+        let confirming = (self.mtu > BASE || doubts_base) && (now >= self.confirm_at || worn);
         if confirming && self.unanswered < CONFIRM_PROBES {
             let copies =
                 if self.unanswered < SINGLE_PROBES { 1 } else { CONFIRM_PROBES - SINGLE_PROBES };
@@ -110,7 +134,8 @@ impl MtuDiscovery {
             return vec![self.mtu; copies.into()];
         }
         if confirming {
-            *self = MtuDiscovery { mtu: BASE, ..MtuDiscovery::new(self.ceiling) };
+            let (mtu, is_blocked) = (self.mtu.min(BASE), self.mtu <= BASE);
+            *self = MtuDiscovery { mtu, is_blocked, ..MtuDiscovery::new(self.ceiling) };
         }
         if self.mtu == self.ceiling {
             return Vec::new();

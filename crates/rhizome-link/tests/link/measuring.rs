@@ -143,3 +143,23 @@ fn a_peer_can_feign_a_longer_round_trip_but_not_an_absurd_one_nor_a_longer_hands
         assert_eq!(net.nodes[0].endpoint.handshake_rtt(id(1)).unwrap().as_millis(), 40);
     }
 }
+
+#[test]
+fn packets_that_are_overtaken_by_far_are_not_lost() {
+    // The faster stream has more packets under way than a narrow replay window holds.
+    for (loss, per_ms) in [(0.0, 3), (0.3, 3), (0.0, 24)] {
+        let mut net = Net::watchful(ms(40), loss, None);
+        net.jitter = ms(120);
+        let mut stream = |millis| {
+            net.nodes[1].received.clear();
+            for _ in 0..millis {
+                net.send(0, 1, per_ms);
+                net.run(ms(1));
+            }
+        };
+        stream(1000);
+        stream(1000);
+        assert!(error(&net, 1, loss) < 0.04, "{loss} {per_ms}: {}", net.stats(0, 1).loss_out);
+        assert!(net.nodes[1].received.len() as f64 > (0.96 - loss) * (1000 * per_ms) as f64);
+    }
+}

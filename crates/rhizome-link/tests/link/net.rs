@@ -75,6 +75,8 @@ pub struct Node {
     pub addresses: Vec<SocketAddr>,
     /// One of those at which it receives nothing.
     pub deaf_at: Option<SocketAddr>,
+    /// One of those at which it loses this share of the datagrams of over 600 bytes.
+    pub filter: Option<(SocketAddr, f64)>,
     /// Larger IP packets that it sends are lost.
     pub mtu: usize,
     pub up: Pipe,
@@ -137,6 +139,7 @@ impl Net {
                 clock_offset,
                 addresses: vec![address(node)],
                 deaf_at: None,
+                filter: None,
                 mtu: 1500,
                 up: pipe(),
                 down: pipe(),
@@ -168,6 +171,18 @@ impl Net {
         let mut net = Net::new(size, rtt, loss, seed);
         (1..size).for_each(|node| net.dial(0, node));
         net.run_until(ms(2000), |net| (1..size).all(|node| net.linked(0, node)));
+        net.nodes.iter_mut().for_each(|node| node.events.clear());
+        net
+    }
+
+    /// Two nodes that watch their paths, linked for two seconds. The second lists `other` too, which works from then on.
+    pub fn watchful(rtt: Duration, loss: f64, other: Option<SocketAddr>) -> Net {
+        let mut net = Net::new(2, rtt, loss, 1);
+        net.nodes.iter_mut().for_each(|node| node.endpoint.set_watches_paths(true));
+        net.roster[1].addresses = [address(1)].into_iter().chain(other).collect();
+        net.dial(0, 1);
+        net.run(ms(2000));
+        net.nodes[1].addresses.extend(other);
         net.nodes.iter_mut().for_each(|node| node.events.clear());
         net
     }
@@ -297,6 +312,9 @@ impl Net {
             self.stranger_credit = credit.expect("no amplification");
         }
         let fits = bytes.len() + ip_overhead(to) <= self.nodes[from].mtu;
+        let filter = self.nodes.iter().filter_map(|node| node.filter).find(|&(at, _)| at == to);
+        let fits = fits
+            && !filter.is_some_and(|(_, share)| bytes.len() > 600 && self.rng.random_bool(share));
         let source = self.nodes[from].addresses[0];
         let to = self
             .nodes

@@ -280,3 +280,46 @@ fn a_narrowed_path_is_noticed_as_soon_whatever_the_phase_of_the_two_ends_ticks()
     };
     assert_eq!(Vec::from_iter((1..=200).filter(is_late)), []);
 }
+
+#[test]
+fn a_link_leaves_an_address_that_takes_keepalives_and_few_pieces_or_none() {
+    for (loss, filtered) in [(0.0, 1.0), (0.3, 1.0), (0.0, 0.7)] {
+        let mut net = Net::watchful(ms(40), loss, Some(elsewhere(1)));
+        net.nodes[1].filter = Some((address(1), filtered));
+        (0..6).for_each(|_| _ = delivered(&mut net));
+        assert_eq!(net.stats(0, 1).path.address, elsewhere(1), "{loss} {filtered}");
+        assert!(delivered(&mut net) > 0.95 - loss && had_no_events(&net));
+    }
+}
+
+#[test]
+fn one_small_block_is_enough_to_find_a_filter() {
+    let mut net = Net::watchful(ms(40), 0.0, Some(elsewhere(1)));
+    net.nodes[1].filter = Some((address(1), 1.0));
+    net.send(0, 1, 10);
+    net.run_until(ms(3000), |net| net.stats(0, 1).path.address == elsewhere(1));
+}
+
+#[test]
+fn a_filtered_path_with_no_other_gets_a_trickle_until_the_filter_goes() {
+    let mut net = Net::watchful(ms(40), 0.0, None);
+    net.nodes[1].filter = Some((address(1), 1.0));
+    (0..6).for_each(|_| _ = delivered(&mut net));
+    assert!(net.stats(0, 1).grant.is_some_and(|grant| grant.bits_per_s < 1_000_000));
+    net.run(ms(60_000));
+    net.nodes[1].filter = None;
+    net.run_until(ms(1000), |net| {
+        net.stats(0, 1).grant.is_none() && net.stats(0, 1).path.mtu == 1500
+    });
+    assert!(had_no_events(&net));
+}
+
+#[test]
+fn a_link_stays_on_a_path_with_the_loss_that_is_promised() {
+    let mut net = Net::watchful(ms(40), 0.3, Some(elsewhere(1)));
+    for _ in 0..60 {
+        delivered(&mut net);
+        let stats = net.stats(0, 1);
+        assert_eq!((stats.path.address, stats.grant), (address(1), None));
+    }
+}
