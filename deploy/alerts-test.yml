@@ -67,6 +67,20 @@ tests:
             exp_annotations: { summary: "a has lost its disk or has a twin, and signs nothing until PUT /v1/highest-signed" }
       - { eval_time: 20m, alertname: RhizomeOutdated, exp_alerts: [] }
 
+  # Finality is the host's. a restarts at minute 5 and gets the word at once. After its restart at minute 10 it gets none.
+  - interval: 1m
+    input_series:
+      - { series: 'rhizome_outdated{instance="a"}', values: "0x4 1 0x3 1x10" }
+      - { series: 'rhizome_host_finality{instance="a"}', values: "1x20" }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: RhizomeAwaitsHost, exp_alerts: [] }
+      - { eval_time: 13m, alertname: RhizomeOutdated, exp_alerts: [] }
+      - eval_time: 13m
+        alertname: RhizomeAwaitsHost
+        exp_alerts:
+          - exp_labels: { instance: a, severity: critical }
+            exp_annotations: { summary: "a signs nothing until its host calls PUT /v1/highest-signed" }
+
   # Of a's seven witnesses one fails every ten minutes. b's two can spare none, and both are up.
   - interval: 1m
     input_series:

@@ -40,10 +40,18 @@ groups:
           summary: "{{ $labels.instance }} sees no block get its 201"
 
       - alert: RhizomeOutdated
-        expr: rhizome_outdated == 1
+        expr: rhizome_outdated == 1 unless rhizome_host_finality == 1
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has lost its disk or has a twin, and signs nothing until PUT /v1/highest-signed"
+
+      - alert: RhizomeAwaitsHost
+        # Every start begins so.
+        expr: rhizome_outdated == 1 and rhizome_host_finality == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} signs nothing until its host calls PUT /v1/highest-signed"
 
       - alert: RhizomeQuorumAtRisk
         # Over half of the weight that a quorum can spare is absent.

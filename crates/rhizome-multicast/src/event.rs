@@ -109,6 +109,8 @@ pub enum NoBlock {
     /// The node was ready and running all through the search, asked the whole mesh, and had no offer. A quorum of the
     /// witnesses have no such block. All of that was asked after the call.
     NotFound,
+    /// The same where finality is the host's, so that nobody has denied the block.
+    NotHere,
     /// A neighbour has offered the block, or part of it is here.
     Arriving,
     /// The node cannot tell. It was not ready, paused or busy with other searches, or the host has cancelled

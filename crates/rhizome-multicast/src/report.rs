@@ -23,6 +23,14 @@ pub enum NotReady {
     /// that the chain is there.
     #[error("its neighbours are far ahead, and it is waiting to learn the position")]
     NoPosition,
+    /// Finality is the host's, and the host has given no position since the start.
+    #[error("it has not been given the position since its start")]
+    NotTold,
+    /// Finality is the host's, and the node's majority rests on members that have never had a block.
+    #[error(
+        "too few of the members that answer have ever had a block, so they may be cut off from the rest; a new chain needs over two thirds of the stake up, and a position of at most the roster's `first_height`"
+    )]
+    AmongEmpty,
     /// The node keeps no more blocks until its host gives a higher position.
     #[error("it has no room for more blocks until it is given a higher position")]
     HostBehind,
@@ -52,6 +60,9 @@ pub enum NotReady {
         "it knows of no epoch yet; over two thirds of the stake must run as nodes, with one roster, and under a third of the members may be in another epoch; `rhizome roster refound` overrules those"
     )]
     NoEpoch,
+    /// Only of one height: finality is the host's, so nobody can say that it has no block.
+    #[error("only the consensus knows whether that height has a block")]
+    Undeniable,
     /// Only of one height: most members have pruned it, so nobody can say whether it had a block.
     #[error("most members no longer keep that height")]
     Pruned,

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use rhizome_mesh::{Config, PublicKey, Standing};
+use rhizome_mesh::{Config, Finality, PublicKey, Standing};
 
 use crate::ConfigError;
 use crate::chain::cannot_reach_its_witnesses;
@@ -16,7 +16,8 @@ const USUAL_COPIES: usize = 2;
 /// Checks a node's place in its roster, at a start and at each reload.
 pub(crate) fn check(config: &Config, insists_on_copies: bool) -> Result<(), ConfigError> {
     let (roster, me) = (&config.roster, config.identity.key());
-    if config.publish_copies == 0 || roster.find(&me).is_none_or(|id| !roster.member(id).producer) {
+    let is_unconfirmed = config.publish_copies == 0 || roster.finality() == Finality::Host;
+    if is_unconfirmed || roster.find(&me).is_none_or(|id| !roster.member(id).producer) {
         return Ok(());
     }
     if roster.standing_of(&me) == Standing::Hidden {

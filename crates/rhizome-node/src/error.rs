@@ -30,6 +30,11 @@ pub enum BlockError {
     /// No block had been confirmed at this height when the call began, and no neighbour offers one. It may yet come.
     #[error("there is no block at this height so far")]
     Unknown,
+    /// No neighbour offers a block at this height. Under [`Finality::Host`](crate::Finality::Host) this replaces `Unknown`.
+    #[error(
+        "no block has come for this height, and only your consensus knows whether there is one"
+    )]
+    NotHere,
     /// The block is on its way, or is being repaired.
     #[error("this block is being fetched")]
     Fetching,
@@ -188,6 +193,13 @@ pub enum ConfigError {
         "with hidden members and under two public ones, witnesses cannot hand over; to change the `witnesses` lists of such a roster, or to change to or from one, stop publishing, wait until every member has the last block, and run `rhizome roster refound` on the new roster"
     )]
     NoHandover,
+    /// The roster takes finality back from the host, and does not say which witnesses begin. The value is the founding of
+    /// this node's last epoch, if it has had one.
+    #[error(
+        "the last roster had `finality = \"host\"`, so this one needs a line `genesis`; to change the whole network, stop publishing and run `rhizome roster refound` on this roster{}",
+        .0.map(|line| format!("; if the former witnesses are still in office, put this line at its top: genesis = {line}")).unwrap_or_default()
+    )]
+    WitnessesUnfounded(Option<Genesis>),
     /// The node cannot tell whether a higher `first_height` would hide blocks.
     #[error(
         "a reload cannot raise `first_height` once the node's log has forgotten where the chain began; if the chain has no lower block, restart the node with this roster"

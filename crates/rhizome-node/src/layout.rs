@@ -8,8 +8,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use rhizome_mesh::{
-    Identity, Member, MemberAddress, Pin, Positions, PublicKey, Roster, RosterError, Schedule,
-    SlotClock, Standing,
+    Finality, Identity, Member, MemberAddress, Pin, Positions, PublicKey, Roster, RosterError,
+    Schedule, SlotClock, Standing,
 };
 
 use crate::config::{Settings, default_api_address};
@@ -31,6 +31,8 @@ pub struct Layout {
     pub clock: Option<SlotClock>,
     /// See [`Roster::with_positions`].
     pub positions: Option<Positions>,
+    /// See [`Roster::with_finality`].
+    pub finality: Finality,
     /// The nodes. Those that are members are in roster order.
     pub nodes: Vec<NodePlan>,
 }
@@ -110,6 +112,7 @@ impl Layout {
             horizon: Roster::DEFAULT_HORIZON,
             clock: None,
             positions: None,
+            finality: Finality::default(),
             nodes: addresses.into_iter().enumerate().map(plan).collect(),
         }
     }
@@ -140,7 +143,10 @@ impl Layout {
         let members = members.map(member).collect::<Result<_, _>>()?;
         let roster =
             Roster::new(&self.network, self.mtu, self.max_block_size, self.schedule, members)?;
-        let roster = self.positions.into_iter().fold(roster, Roster::with_positions);
+        let roster = self
+            .positions
+            .into_iter()
+            .fold(roster.with_finality(self.finality), Roster::with_positions);
         Ok(self.clock.into_iter().fold(roster.with_horizon(self.horizon), Roster::with_clock))
     }
 

@@ -38,6 +38,7 @@ mod confirmability;
 mod docket;
 mod error;
 mod evidence;
+mod finality;
 mod introduction;
 mod layout;
 mod leaders;
@@ -76,10 +77,10 @@ pub use prometheus_client;
 pub use rhizome_mesh::votes::{MAX_COMMITTEE, MAX_VOTE_LEN, Topic, Vote, VoteError};
 pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, ChangeKind, Edit, EpochStatus, Equivocation,
-    EvidenceError, Genesis, Header, Height, Identity, Judge, LeadersError, MAX_LEADERS, Member,
-    MemberAddress, MemberChange, MemberFault, MemberName, NameError, PeerStatus, Pin, Positions,
-    PublicKey, Roster, RosterError, Schedule, SiftedEntry, SignedHeader, SignerKey, SlotClock,
-    Standing, WitnessSet,
+    EvidenceError, Finality, Genesis, Header, Height, Identity, Judge, LeadersError, MAX_LEADERS,
+    Member, MemberAddress, MemberChange, MemberFault, MemberName, NameError, PeerStatus, Pin,
+    Positions, PublicKey, Roster, RosterError, Schedule, SiftedEntry, SignedHeader, SignerKey,
+    SlotClock, Standing, WitnessSet,
 };
 use rhizome_store as store;
 pub use rhizome_trace::Trace;

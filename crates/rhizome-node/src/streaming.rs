@@ -96,7 +96,7 @@ impl BlockStream {
         drop(self.feed);
         match signed {
             Ok(published) => match node.confirm(&published).await {
-                Ok(()) => Ok(published),
+                Ok(_) => Ok(published),
                 Err(error) => Err(StreamError { error, begun: None }),
             },
             Err(error) => {

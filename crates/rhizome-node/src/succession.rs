@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use rhizome_mesh::{Epoch, Genesis, Member, PublicKey, Roster, saved_epoch};
+use rhizome_mesh::{Epoch, Finality, Genesis, Member, PublicKey, Roster, saved_epoch};
 
 use crate::ConfigError;
 use crate::store::{Ledger, Outline};
@@ -66,11 +66,14 @@ pub(crate) fn check(last: &Outline, next: &Roster, past: &Past<'_>) -> Result<()
     let epoch = past.epoch.as_ref().map(Descent::of);
     let newest = past.ledger.heights().next_back().unwrap_or(past.ledger.floor());
     // Nobody has relied on the witnesses of a network that is still being put together.
-    if epoch.is_none() && newest == 0 {
+    if epoch.is_none() && newest == 0 || next.finality() == Finality::Host {
         return Ok(());
     }
     let line = next.genesis().filter(|&line| epoch.is_none_or(|epoch| epoch.admits(line)));
-    if !last.can_hand_over_to(&Outline::of(next)) {
+    if last.finality == Finality::Host {
+        // Any number of members may have joined meanwhile, and they know of no epoch.
+        return line.map(drop).ok_or(ConfigError::WitnessesUnfounded(epoch.map(|old| old.genesis)));
+    } else if !last.can_hand_over_to(&Outline::of(next)) {
         let is_refounded = line.is_some_and(|line| line.epoch > last.founded);
         return if is_refounded { Ok(()) } else { Err(ConfigError::NoHandover) };
     }
@@ -110,6 +113,12 @@ pub(crate) fn warnings(roster: &Roster, epoch: Option<Descent>) -> Vec<String> {
             warnings.push(format!(
                 "the `stake` of {key} counts for nothing, as that member is hidden; give it to its sentry"
             ));
+        }
+        if roster.finality() == Finality::Host {
+            let has_list = !member.witnesses.is_empty();
+            let unused = || "lists of `witnesses` have no effect with `finality = \"host\"`".into();
+            warnings.extend(has_list.then(unused));
+            continue;
         }
         let mut heights = roster.terms().edges().filter(|height| term.contains(height));
         if roster.has_epochs()

@@ -3,13 +3,15 @@
 //! The log has it as little-endian numbers of 8 bytes. Up to format 9 it was the file `members`.
 //!
 //! ```text
-//! founded | first height | 1 if there are lists | number of members | { member } | { producer | its list }
+//! founded | first height | kind | number of members | { member } | { producer | its list }
 //! ```
+//!
+//! The kind is 1 if there are lists, 2 if finality is the host's, and otherwise 0.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use rhizome_mesh::{PublicKey, Roster};
+use rhizome_mesh::{Finality, PublicKey, Roster};
 use serde::Deserialize;
 use tracing::error;
 
@@ -32,6 +34,7 @@ pub struct Outline {
     /// Release 0.4.0 did not save this.
     pub first_height: Option<u64>,
     pub members: Members,
+    pub finality: Finality,
     /// Each producer's `witnesses`, if the members cannot form epochs.
     lists: Option<BTreeMap<Mark, Mark>>,
 }
@@ -59,7 +62,7 @@ impl From<Unabridged> for Outline {
         let members = Members(members.iter().map(|key| mark([key])).collect());
         let lists =
             lists.map(|lists| lists.iter().map(|(key, list)| (mark([key]), mark(list))).collect());
-        Outline { founded, first_height, members, lists }
+        Outline { founded, first_height, members, finality: Finality::Witnesses, lists }
     }
 }
 
@@ -68,12 +71,14 @@ impl Outline {
         let producers = roster.producers().iter().map(|&id| roster.member(id));
         let lists =
             producers.map(|member| (member.key, member.witnesses.iter().copied().collect()));
-        Outline::from(Unabridged {
+        let has_lists = roster.finality() == Finality::Witnesses && !roster.has_epochs();
+        let outline = Outline::from(Unabridged {
             founded: roster.genesis().map_or(0, |genesis| genesis.epoch),
             first_height: Some(roster.first_height()),
             members: roster.ids().map(|id| roster.member(id).key).collect(),
-            lists: (!roster.has_epochs()).then(|| lists.collect()),
-        })
+            lists: has_lists.then(|| lists.collect()),
+        });
+        Outline { finality: roster.finality(), ..outline }
     }
 
     /// Without epochs, nothing makes new witnesses copy from the old ones.
@@ -90,8 +95,10 @@ impl Outline {
 
     /// The document for a roster.
     pub(super) fn encode(roster: &Roster) -> Vec<u8> {
-        let Outline { founded, members: Members(members), lists, .. } = Outline::of(roster);
-        let head = [founded, roster.first_height(), lists.is_some().into(), members.len() as u64];
+        let Outline { founded, members: Members(members), finality, lists, .. } =
+            Outline::of(roster);
+        let kind = if finality == Finality::Host { 2 } else { lists.is_some().into() };
+        let head = [founded, roster.first_height(), kind, members.len() as u64];
         let lists = lists.into_iter().flatten().flat_map(<[Mark; 2]>::from);
         head.into_iter().chain(members).chain(lists).flat_map(u64::to_le_bytes).collect()
     }
@@ -99,10 +106,11 @@ impl Outline {
     fn decode(document: &[u8]) -> Option<Outline> {
         let mut numbers = document.as_chunks().0.iter().copied().map(u64::from_le_bytes);
         let mut next = || numbers.next();
-        let (founded, first_height, has_lists) = (next()?, Some(next()?), next()? == 1);
+        let (founded, first_height, kind) = (next()?, Some(next()?), next()?);
+        let finality = if kind == 2 { Finality::Host } else { Finality::Witnesses };
         let members = Members((0..next()?).map(|_| next()).collect::<Option<_>>()?);
-        let lists = has_lists.then(|| std::iter::from_fn(|| next().zip(next())).collect());
-        Some(Outline { founded, first_height, members, lists })
+        let lists = (kind == 1).then(|| std::iter::from_fn(|| next().zip(next())).collect());
+        Some(Outline { founded, first_height, members, finality, lists })
     }
 }
 

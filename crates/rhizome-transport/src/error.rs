@@ -79,7 +79,7 @@ pub enum NotReady {
 }
 
 /// Why a block was not published. `Leap`, `NotReady`, `Outdated`, `Unconfirmed` and `InDoubt` come only from a
-/// [`Host`](crate::Host) that keeps what it has signed, such as a node's.
+/// [`Host`](crate::Host) that keeps what it has signed, such as a node's, or under [`Finality::Host`](crate::Finality::Host).
 #[derive(Debug, thiserror::Error)]
 pub enum PublishError {
     /// The block has no bytes.
@@ -122,10 +122,10 @@ pub enum PublishError {
     /// The node cannot yet rule out that the height was signed before.
     #[error("not ready to sign: {0}")]
     NotReady(NotReady),
-    /// The node has proof that its key has been used on another disk, or its own has lost some of what it signed. It
-    /// signs nothing until it is told the highest height that the key has signed.
+    /// The node has proof that its key has been used on another disk, or its own has lost some of what it signed. Under
+    /// [`Finality::Host`](crate::Finality::Host) it assumes so after every start. It signs nothing until it is told the highest height that the key has signed.
     #[error(
-        "this node's key may have signed blocks that its data directory does not show, as after a lost disk, a restored backup or a second process; stop any other process that has the key, then give the highest height that any was asked to sign: PUT /v1/highest-signed with {{\"height\": N}}"
+        "this node's key may have signed blocks that its data directory does not show, as after a lost disk, a restored backup or a second process, and after any start if the roster has `finality = \"host\"`; stop any other process that has the key, then give the highest height that any was asked to sign: PUT /v1/highest-signed with {{\"height\": N}}"
     )]
     Outdated,
     /// Too many blocks are on their way out.
@@ -165,6 +165,11 @@ pub enum FetchError {
     /// of the witnesses have said since the call that they lack it.
     #[error("no node in reach has this block")]
     NotFound,
+    /// The same under [`Finality::Host`](crate::Finality::Host), where nobody denies a block. It may exist all the same.
+    #[error(
+        "no node in reach has offered this block, and only your consensus knows whether it exists"
+    )]
+    NotHere,
     /// The block is on offer or on its way. Asking again within a second loses nothing.
     #[error("this block is still arriving")]
     Arriving,
@@ -185,6 +190,7 @@ impl From<NoBlock> for FetchError {
     fn from(why: NoBlock) -> Self {
         match why {
             NoBlock::NotFound => FetchError::NotFound,
+            NoBlock::NotHere => FetchError::NotHere,
             NoBlock::Arriving => FetchError::Arriving,
             NoBlock::Unknown => FetchError::Unknown,
         }

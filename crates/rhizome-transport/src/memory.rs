@@ -4,13 +4,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc;
 
 use bytes::Bytes;
-use rhizome_mesh::{Block, BlockHash, BlockName, CutOff, Height, PublicKey, Time};
+use rhizome_mesh::{Block, BlockHash, BlockName, CutOff, Finality, Height, PublicKey, Time};
 use tokio::sync::broadcast::{self, error::RecvError};
 use tokio::sync::oneshot;
 
 use crate::config::DEFAULT_RETAIN_BLOCKS;
 use crate::proposals::Proposals;
-use crate::{Holdings, Host, Mesh, Remote, StartError, TransportConfig, cut_offs};
+use crate::sans_io::check_hosted_height;
+use crate::{
+    Holdings, Host, Mesh, Publish, PublishError, Remote, StartError, TransportConfig, cut_offs,
+};
 
 /// More than the blocks that a producer can have in hand.
 const MAX_ALLOWED_RIVALS: usize = 64;
@@ -188,6 +191,18 @@ impl Host for Memory {
         heights.dedup();
         let (delivered, gaps, cut_offs) = (self.delivered, self.gaps, self.cut_offs.clone());
         Holdings { delivered, heights, gaps, cut_offs, ..Holdings::default() }
+    }
+
+    fn check_signing(
+        &mut self,
+        now: Time,
+        mesh: &Mesh,
+        call: &Publish,
+    ) -> Result<(), PublishError> {
+        match mesh.roster().finality() {
+            Finality::Host => check_hosted_height(now, mesh, call.height, call.may_leap),
+            Finality::Witnesses => Ok(()),
+        }
     }
 
     fn allow_rival(&mut self, name: BlockName) {

@@ -157,12 +157,17 @@ impl Snapshot {
 
     fn witnesses(&self, page: &mut Page) -> fmt::Result {
         let status = &self.status;
+        let is_hosted = status.finality == crate::Finality::Host;
+        page.gauge("host_finality", "1 if the roster leaves finality to the host.", u32::from(is_hosted))?;
+        page.gauge("outdated", "1 while this producer signs nothing, because its key may have signed what its disk does not show.",
+            u64::from(status.outdated))?;
+        if is_hosted {
+            return Ok(());
+        }
         page.gauge("blocks_unconfirmed", "Blocks that this node has signed, and that are not confirmed yet.",
             status.unconfirmed_blocks)?;
         page.gauge("unconfirmed_seconds", "Time for which there have been such blocks, and none has been confirmed.",
             status.unconfirmed_s)?;
-        page.gauge("outdated", "1 while this producer signs nothing, because its key may have signed what its disk does not show.",
-            u64::from(status.outdated))?;
         let Some(epoch) = &status.epoch else { return Ok(()) };
         // A gauge's integers end at 2^63. Floats round, so `quorum_up` has the exact comparison.
         page.gauge("epoch", "The number of the node's epoch.", epoch.number as f64)?;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rhizome_mesh::{ChangeKind, Config, Edit, MemberChange, Roster, Standing};
+use rhizome_mesh::{ChangeKind, Config, Edit, Finality, MemberChange, Roster, Standing};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
@@ -68,7 +68,7 @@ impl Succession {
             disowned: self.disowned,
             pins: self.new.pins.len(),
             standing: new.standing_of(&self.new.identity.key()),
-            other_witnesses: witnesses(old) != witnesses(new),
+            other_witnesses: witnesses(old) != witnesses(new) && new.finality() != Finality::Host,
             reordered: old.is_reordered_in(new),
             settings: old.edits(new),
             changes,

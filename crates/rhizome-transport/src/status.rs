@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use rhizome_mesh::{
-    CutOff, EpochStatus, MemberAddress, MemberName, PeerStatus, PublicKey, Standing, Time,
-    WithoutPosition,
+    CutOff, EpochStatus, Finality, MemberAddress, MemberName, PeerStatus, PublicKey, Standing,
+    Time, WithoutPosition,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,9 @@ pub struct Status {
     pub members: usize,
     /// How many of those have an address, and so can be chosen as neighbours.
     pub public_members: usize,
+    /// Who says that a block is final.
+    #[serde(default)]
+    pub finality: Finality,
     /// The node's standing in the roster.
     pub standing: Standing,
     /// Whether the roster lets the node sign blocks.
@@ -98,6 +101,9 @@ pub struct Status {
     /// The witnesses in office, unless the node [has no epoch](rhizome_mesh::Mesh::epoch).
     #[serde(default)]
     pub epoch: Option<EpochStatus>,
+    /// The number of the node's epoch, or of the one that it was in when finality went to the host.
+    #[serde(default)]
+    pub last_epoch: Option<u64>,
     /// The addresses of the members that `epoch` names, as far as the roster has them.
     #[serde(default)]
     pub witness_addresses: Vec<WitnessAddress>,
@@ -180,6 +186,11 @@ impl Status {
             word,
             ..
         } = driver.host.holdings();
+        let (outdated, word) = match (roster.finality(), driver.mesh.highest_signed()) {
+            (Finality::Witnesses, _) => (outdated, word),
+            (Finality::Host, Some(word)) => (false, word.0),
+            (Finality::Host, None) => (driver.mesh.signs_next_itself(), 0),
+        };
         let epoch = driver.mesh.epoch_status();
         Self {
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -190,6 +201,7 @@ impl Status {
             roster_error: driver.roster_error.clone(),
             members: roster.len(),
             public_members: roster.public_len(),
+            finality: roster.finality(),
             standing: roster.standing_of(&key),
             producer: roster.find(&key).is_some_and(|id| roster.member(id).producer),
             signing_error: driver.signing.error.clone().or_else(|| signing_error(driver)),
@@ -225,6 +237,7 @@ impl Status {
             last_foreign_header_s: vitals.last_foreign_header.map(seconds_since),
             witness_addresses: epoch.iter().flat_map(|epoch| addresses(epoch, roster)).collect(),
             epoch,
+            last_epoch: driver.mesh.last_epoch().map(|epoch| epoch.number),
             unconfirmed_blocks: unconfirmed,
             unconfirmed_s: unconfirmed_since.map_or(0, seconds_since),
             awaits_handover: driver.mesh.awaits_handover(),
@@ -279,6 +292,13 @@ fn signing_error<H: Host>(driver: &Driver<H>) -> Option<String> {
     match (driver.mesh.newest_signed(), driver.vitals().refused_height) {
         (Some(signed), _) if u64::MAX - signed.0 < Publish::MAX_STEP => {
             Some(format!("it has signed height {signed}, and has next to no height left"))
+        }
+        (_, Some(refused))
+            if let Some(word) = driver.mesh.highest_signed().filter(|&word| refused <= word) =>
+        {
+            Some(format!(
+                "it refused to sign height {refused}, having been told that its key has signed {word}"
+            ))
         }
         (Some(signed), Some(refused)) if refused < signed => {
             Some(format!("it refused to sign height {refused}, having signed {signed}"))

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prometheus_client::registry::Registry;
 use rhizome_mesh::votes::{Topic, VoteError};
-use rhizome_mesh::{Block, BlockHash, BlockName, Height, LeadersError, Pin, PublicKey, Roster};
+use rhizome_mesh::{
+    Block, BlockHash, BlockName, Finality, Height, LeadersError, Pin, PublicKey, Roster,
+};
 use tokio::sync::oneshot;
 
 use crate::runtime::Engine;
-use crate::sans_io::{Outcome, Repeat};
+use crate::sans_io::{Outcome, Repeat, is_covered_by_word};
 use crate::{
     Driver, FetchError, Host, Memory, Peers, Publish, PublishError, Published, ReloadError,
     Reloaded, Remote, Status, Stopped, Subscription, Trace,
@@ -124,7 +126,8 @@ impl<H: Host> Transport<H> {
     ///
     /// If both are this member's, that is an equivocation and others get the [evidence](crate::Event::Evidence).
     /// It is for a consensus that allows a leader a second proposal, as after a crash. A height that has a
-    /// [signer](crate::Signer) gets no rival, and the answer stays [`PublishError::Conflict`].
+    /// [signer](crate::Signer) gets no rival, and the answer stays [`PublishError::Conflict`]. Nor does one that
+    /// [`set_highest_signed`](Transport::set_highest_signed) covers.
     pub async fn publish_rival(
         &self,
         height: impl Into<Height>,
@@ -136,14 +139,18 @@ impl<H: Host> Transport<H> {
         let signer = roster.find(&key).and_then(|id| roster.member(id).signer_at(height.0));
         let name = BlockName { height, hash: BlockHash::of(&bytes) };
         self.remote().tell(move |driver| driver.host.allow_rival(name));
-        match self.publish(height, note.clone(), bytes.clone()).await {
-            Err(PublishError::Conflict { .. }) if signer.is_none() => {}
+        let first = match self.publish(height, note.clone(), bytes.clone()).await {
+            Err(PublishError::Conflict { hash }) if signer.is_none() => hash,
             ended => return ended,
-        }
+        };
         let (recorded, is_recorded) = oneshot::channel();
         self.remote().tell(move |driver| driver.host.record_rival(name, recorded));
         let _ = is_recorded.await;
         let signing = self.ask(move |driver| {
+            let is_hosted = driver.mesh.roster().finality() == Finality::Host;
+            if is_hosted && is_covered_by_word(&driver.mesh, height)? {
+                return Err(PublishError::Conflict { hash: first });
+            }
             let signed = driver.mesh.publish_rival(height, note, bytes);
             signed.map_err(|why| PublishError::of(why, height, driver.mesh.roster()))
         });
@@ -316,6 +323,14 @@ impl<H: Host> Transport<H> {
 }
 
 impl Transport {
+    /// Says that this key has signed no height above `highest`. Under [`Finality::Host`] a transport needs that after
+    /// every start, unless it has a [signer](crate::Signer): until then `publish` fails with [`PublishError::Outdated`].
+    /// It then signs only above that height, and above each header of its key that its neighbours show.
+    pub fn set_highest_signed(&self, highest: impl Into<Height>) {
+        let highest = Some(highest.into());
+        self.remote().tell(move |driver| driver.mesh.set_highest_signed(highest));
+    }
+
     /// Lets a peer that was cut off be a neighbour again. Returns whether it was cut off.
     pub async fn lift_cut_off(&self, key: PublicKey) -> Result<bool, Stopped> {
         self.ask(move |driver| {

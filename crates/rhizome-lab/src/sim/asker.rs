@@ -46,7 +46,7 @@ impl Asker {
             Ok(block) if B::matches(&block.chunks, &name.hash) => Answer::Bytes(Hash(name.hash.0)),
             Ok(block) => Answer::Bytes(Hash::of(&block.bytes())),
             Err(NoBlock::NotFound) => Answer::Error(404),
-            Err(NoBlock::Arriving | NoBlock::Unknown) => Answer::Error(503),
+            Err(NoBlock::NotHere | NoBlock::Arriving | NoBlock::Unknown) => Answer::Error(503),
         };
         self.end(now, name, answer);
     }

@@ -39,7 +39,7 @@ use rhizome_multicast::config::Config;
 use rhizome_multicast::event::{Origin, Recovered};
 use rhizome_multicast::report::EpochStatus;
 use rhizome_multicast::time::{LISTEN_FOR, SAVE_EVERY};
-use rhizome_overlay::{Genesis, PublicKey, Roster, Standing, WitnessSet};
+use rhizome_overlay::{Finality, Genesis, PublicKey, Roster, Standing, WitnessSet};
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::Spans;
 use rhizome_wire::wire::{Digest, Frame, Names, Phase, Post};
@@ -84,6 +84,8 @@ pub(crate) struct Epochs {
     handed_over_at: Option<Time>,
     /// Whether this node follows epochs at all, by its roster.
     is_active: bool,
+    /// Finality is the host's. The node keeps its record, and to the others it is down.
+    is_dormant: bool,
     /// This node polls only its pins, so only roll calls tell it of the witnesses.
     is_hidden: bool,
     /// By its roster this node follows no epoch, once it has handed over its office.
@@ -124,18 +126,16 @@ pub(crate) struct Epochs {
 impl Epochs {
     /// [`Self::handle_roster`] must follow.
     pub fn new(now: Time, config: &Config, recovered: &Recovered) -> Epochs {
-        let mut roll = Roll::default();
-        roll.stir(now);
-        let record = Record::decode(&recovered.epoch);
-        Epochs {
+        let mut epochs = Epochs {
             me: config.identity.key(),
             origin: recovered.origin,
             handed_over_at: None,
-            is_returning: record.as_ref().is_some_and(|record| record.phase == Phase::InOffice),
-            may_be_restored: record.is_some(),
-            record,
+            is_returning: false,
+            may_be_restored: false,
+            record: Record::decode(&recovered.epoch),
             unsaved: None,
             is_active: false,
+            is_dormant: false,
             is_hidden: false,
             is_leaving: false,
             is_recalling: false,
@@ -148,13 +148,15 @@ impl Epochs {
             foundable_since: None,
             abandoned: None,
             bearings: Bearings::default(),
-            roll,
+            roll: Roll::default(),
             call_until: Time::ZERO,
             fetch: None,
             copy: None,
             refuted: Vec::new(),
             calm_since: now,
-        }
+        };
+        epochs.return_to_record(now);
+        epochs
     }
 
     // ---- What this node goes by ----
@@ -162,6 +164,11 @@ impl Epochs {
     pub fn epoch(&self) -> Option<&Epoch> {
         let epoch = self.record.as_ref().map(|record| &record.epoch);
         epoch.filter(|epoch| self.is_active && !self.has_ended(epoch.number))
+    }
+
+    /// The epoch of the record, while finality is the host's.
+    pub fn dormant(&self) -> Option<&Epoch> {
+        self.record.as_ref().filter(|_| self.is_dormant).map(|record| &record.epoch)
     }
 
     /// Whether the roster says that a refounding has ended the epoch with this number.
@@ -299,6 +306,15 @@ impl Epochs {
     // ---- Input ----
 
     pub fn handle_roster(&mut self, now: Time, roster: &Roster, next_height: Height) {
+        let was_dormant =
+            std::mem::replace(&mut self.is_dormant, roster.finality() == Finality::Host);
+        if self.is_dormant {
+            (self.is_active, self.wishes) = (false, Wishes::default());
+            (self.fetch, self.copy) = (None, None);
+            return;
+        } else if was_dormant {
+            self.return_to_record(now);
+        }
         self.wishes.file(now, roster.wish(next_height.0));
         self.run = roster.terms().run_of(next_height.0);
         let others = roster
@@ -327,6 +343,14 @@ impl Epochs {
         if self.epoch().is_none() {
             self.copy = None;
         }
+    }
+
+    /// Distrusts the record as after a start, since others may have confirmed blocks or moved on meanwhile.
+    fn return_to_record(&mut self, now: Time) {
+        self.is_returning = self.phase() == Phase::InOffice;
+        self.may_be_restored = self.record.is_some();
+        self.calm_since = now;
+        self.roll.stir(now);
     }
 
     /// Takes a sign that other witnesses may be in office, or that some are down.
@@ -433,7 +457,7 @@ impl Epochs {
         own: &Holdings<'_>,
     ) -> Vec<(PeerId, Frame<'static>)> {
         let (roster, next_height) = (own.table.roster(), own.next_height());
-        if self.run != roster.terms().run_of(next_height.0) {
+        if !self.is_dormant && self.run != roster.terms().run_of(next_height.0) {
             self.handle_roster(now, roster, next_height);
         }
         if !self.is_active {

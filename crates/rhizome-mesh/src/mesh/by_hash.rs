@@ -260,16 +260,24 @@ impl<B: Backend> Mesh<B> {
         if self.searches.has_own() && self.readiness(now).is_err() {
             self.searches.record_doubt();
         }
+        let may_deny = self.may_deny();
         let Mesh { searches, denials, polls, epochs, table, .. } = self;
-        let asked = Vec::from_iter(searches.to_deny());
+        let asked = Vec::from_iter(searches.to_deny().filter(|_| may_deny));
         denials.handle_upkeep(now, |height| asked.iter().any(|asked| asked.0 == height), polls);
         asked.into_iter().for_each(|(height, since)| denials.want(now, height, (since, OWN_TURN)));
-        let denied_at = |name: BlockName| {
-            denials.denied_at(now, name, own_word(epochs, table, true)(name.height), polls)
+        let unoffered = |name: BlockName, called_at| {
+            let own = own_word(epochs, table, true)(name.height);
+            if !may_deny {
+                NoBlock::NotHere
+            } else if denials.denied_at(now, name, own, polls) >= Some(called_at) {
+                NoBlock::NotFound
+            } else {
+                NoBlock::Unknown
+            }
         };
         let Multicast { config, transfers, around, out, .. } = &mut self.multicast;
         let (neighbours, uplink) = (&around.neighbours, &mut out.uplink);
-        for name in searches.handle_upkeep(now, config, transfers, neighbours, uplink, denied_at) {
+        for name in searches.handle_upkeep(now, config, transfers, neighbours, uplink, unoffered) {
             self.search(now, name);
         }
     }

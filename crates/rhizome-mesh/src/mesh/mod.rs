@@ -3,6 +3,7 @@
 mod blocks;
 mod by_hash;
 mod conflicts;
+mod finality;
 mod frames;
 #[cfg(feature = "hostile")]
 mod hostile;
@@ -29,6 +30,7 @@ use rhizome_multicast::time::Timer;
 use rhizome_multicast::transfer::InFlight;
 use rhizome_multicast::uplink::{Outgoing, Transmit};
 use rhizome_trace::{Decision, Quantity, Stage};
+use rhizome_wire::names::Height;
 
 use crate::bulletins::Bulletins;
 use crate::canvass::Canvasses;
@@ -41,7 +43,7 @@ use crate::heir::Heir;
 use crate::inquiries::Inquiries;
 use crate::inventories::Inventories;
 use crate::loads::Loads;
-use crate::polls::Polls;
+use crate::polls::{Polls, Sample};
 use crate::produce::Producer;
 use crate::search::Searches;
 use crate::skip_survey::SkipSurvey;
@@ -73,6 +75,8 @@ pub struct Mesh<B: Backend> {
     searches: Searches,
     /// What the witnesses say of blocks that searches do not find.
     denials: Canvasses,
+    /// See [`Self::set_highest_signed`].
+    highest_signed: Option<Height>,
 }
 
 impl<B: Backend> Mesh<B> {
@@ -90,7 +94,7 @@ impl<B: Backend> Mesh<B> {
         let mut mesh = Mesh {
             epochs: Epochs::new(now, config, &recovered),
             heir: Heir::default(),
-            polls: Polls::new(now, config, around, stamp_offset),
+            polls: Polls::new(now, (config, around), stamp_offset, Sample::new(&seed, &recovered)),
             skip_survey: SkipSurvey::new(now),
             table,
             gate: Gate::default(),
@@ -105,6 +109,7 @@ impl<B: Backend> Mesh<B> {
             producer: Producer::new(config.identity.clone(), &seed, &recovered.segments),
             searches: Searches::default(),
             denials: Canvasses::for_denials(),
+            highest_signed: None,
             multicast,
         };
         mesh.polls.defended.extend(&recovered.defended);

@@ -172,9 +172,12 @@ impl<B: Backend> Mesh<B> {
         if !self.has_caught_up() {
             match self.readiness(now) {
                 // A producer may be allowed to sign without a majority, and can then learn only what its neighbours have.
-                Err(NotReady::OutOfTouch { .. } | NotReady::NoEpoch | NotReady::NoNeighbours) => {
-                    self.synced(now)?
-                }
+                Err(
+                    NotReady::OutOfTouch { .. }
+                    | NotReady::AmongEmpty
+                    | NotReady::NoEpoch
+                    | NotReady::NoNeighbours,
+                ) => self.synced(now)?,
                 readiness => readiness?,
             }
         }

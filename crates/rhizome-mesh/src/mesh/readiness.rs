@@ -24,6 +24,7 @@ impl<B: Backend> Mesh<B> {
     /// Whether the node has neighbours, and has the newest blocks that were confirmed anywhere up to 5 s ago,
     /// and before its start or last freeze.
     pub fn readiness(&self, now: Time) -> Result<(), NotReady> {
+        self.has_its_position()?;
         let word = self.polls.word(now);
         // One of several producers could otherwise keep its neighbours waiting for blocks that never come.
         let is_proven =
@@ -96,8 +97,10 @@ impl<B: Backend> Mesh<B> {
 
     /// Asks other members anew which blocks they hold, for [`is_absent`](Self::is_absent) since `now`.
     pub fn poll_members(&mut self, now: Time) {
-        self.polls.begin_denial(now);
-        self.send_polls(now);
+        if self.may_deny() {
+            self.polls.begin_denial(now);
+            self.send_polls(now);
+        }
     }
 
     /// Whether no block that this node would take was confirmed at a height before `since`, when
@@ -105,7 +108,9 @@ impl<B: Backend> Mesh<B> {
     /// still missing. The caller has found that the block is neither stored nor [coming](Self::is_coming).
     pub fn is_absent(&self, height: Height, since: Time) -> Result<(), NotReady> {
         let lacking = self.table.listed(height).filter(|entry| entry.is_lacking());
-        if lacking
+        if !self.may_deny() {
+            return Err(NotReady::Undeniable);
+        } else if lacking
             .and_then(|entry| entry.transfer(&self.multicast.transfers))
             .is_some_and(|transfer| transfer.is_arriving(since))
         {
@@ -164,7 +169,7 @@ impl<B: Backend> Mesh<B> {
             self.epochs.call_roll(now);
         }
         self.inventories.is_up_to_date = self.multicast.config.publish_quorum.is_none()
-            && self.epochs.epoch().is_some()
+            && (self.epochs.epoch().is_some() || self.polls.is_of_sample())
             && !self.polls.is_stale(now);
         // Blocks that were listed later do not count, or one producer's duds could keep all from settling.
         let was_missed = |entry: &Entry| Some(entry.listed_at) <= self.inventories.synced_at();

@@ -25,6 +25,11 @@ impl<B: Backend> Mesh<B> {
         self.epochs.epoch()
     }
 
+    /// The same, or the one that it was in when finality went to the host.
+    pub fn last_epoch(&self) -> Option<&Epoch> {
+        self.epochs.epoch().or(self.epochs.dormant())
+    }
+
     /// The epoch's witnesses. With no epoch, those that the roster wishes for.
     pub fn witnesses(&self) -> &WitnessSet {
         self.epochs.office().witnesses
@@ -49,7 +54,9 @@ impl<B: Backend> Mesh<B> {
     /// At a node with no [epoch's status](Self::epoch_status): whether its pins say that other witnesses are in office
     /// than its roster wishes for.
     pub fn awaits_handover(&self) -> bool {
-        self.epoch_status().is_none() && self.polls.awaits_handover_to(self.epochs.filed_wish())
+        !self.witnesses().is_empty()
+            && self.epoch_status().is_none()
+            && self.polls.awaits_handover_to(self.epochs.filed_wish())
     }
 
     /// Asks the witnesses for their epochs, since others may be in office.

@@ -4,7 +4,7 @@
 //! of a quorum of the witnesses. So a node asks a [`panel`] of them which blocks they hold, as a [`read`] of a quorum
 //! register does (Attiya, Bar-Noy and Dolev, 1995). Once over half of the weight list nothing that it lacks, it is up
 //! to date *as of the time when it asked*. That time is by its own clock, so no two clocks need agree.
-//! To *deny* that a height has a block takes a quorum of the weight.
+//! To *deny* that a height has a block takes a quorum of the weight. Where there are no witnesses, a [`sample`] stands in.
 //!
 //! Invariants:
 //! - An answer counts only for the poll whose stamp it bears, so no replay or delay makes it look newer.
@@ -18,6 +18,7 @@ mod holdings;
 mod panel;
 mod read;
 mod rosters;
+mod sample;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -38,9 +39,10 @@ use self::grapevine::{Forged, Grapevine};
 pub(crate) use self::holdings::Holdings;
 use self::holdings::Listing;
 pub(crate) use self::panel::Office;
-use self::panel::Panel;
+use self::panel::{Kind, Panel};
 pub(crate) use self::read::Word;
 use self::read::{Asker, Read};
+pub(crate) use self::sample::Sample;
 use crate::table::{Position, Table};
 
 /// How often a node polls when nobody waits for the result.
@@ -88,9 +90,14 @@ pub(crate) struct Polls {
 
 impl Polls {
     /// [`Self::handle_roster`] must follow.
-    pub fn new(now: Time, config: &Config, around: &Neighbourhood, offset: u64) -> Polls {
+    pub fn new(
+        now: Time,
+        (config, around): (&Config, &Neighbourhood),
+        offset: u64,
+        sample: Sample,
+    ) -> Polls {
         Polls {
-            asker: Asker::default(),
+            asker: Asker { sample, ..Asker::default() },
             witnesses: Read::new(now, Panel::of_pins(config, around)),
             former: None,
             grapevine: None,
@@ -114,7 +121,7 @@ impl Polls {
         height: Height,
     ) {
         self.basis = basis(config, office, height);
-        let panel = Panel::of(config, around, office, height);
+        let panel = Panel::of(config, around, (office, &self.asker.sample), height);
         let drawn = panel.is_drawn(config, height).then_some(&panel);
         self.seat_grapevine(now, drawn, drawn.is_some_and(|panel| panel.may_vouch(config, height)));
         self.seat(now, panel);
@@ -190,6 +197,11 @@ impl Polls {
     /// Whose word this node goes by: the witnesses', or its pins'.
     pub fn members(&self) -> impl Iterator<Item = PeerId> + Clone {
         self.witnesses.panel.members.iter().map(|&(member, _)| member)
+    }
+
+    /// Whether those are a [`sample`].
+    pub fn is_of_sample(&self) -> bool {
+        self.witnesses.panel.kind == Kind::Sample
     }
 
     /// Whether those are its pins.
@@ -388,6 +400,7 @@ impl Polls {
 
     /// Goes through the answers again, since this node may have got blocks.
     pub fn review(&mut self, now: Time, own: &Holdings<'_>) {
+        self.asker.sample.review(own.table);
         self.witnesses.review(now, &self.asker, own);
         if let Some(grapevine) = &mut self.grapevine {
             grapevine.votes.review(now, &self.asker, own);

@@ -5,9 +5,11 @@ use std::collections::BTreeSet;
 use rhizome_link::PeerId;
 use rhizome_multicast::config::Config;
 use rhizome_multicast::neighbourhood::Neighbourhood;
-use rhizome_overlay::{PublicKey, Roster, Standing, Votes, WitnessSet};
+use rhizome_overlay::{Finality, PublicKey, Roster, Standing, Votes, WitnessSet};
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Digest, Phase, Post};
+
+use super::sample::Sample;
 
 /// Of a list of so many, more store each block than a majority needs to meet.
 const SPARES_ONE: usize = 4;
@@ -36,6 +38,8 @@ pub(super) enum Kind {
     Epoch(Digest),
     /// Over half of the weight must agree. The node follows no epochs, and its roster or its pins give the members.
     Filed,
+    /// Over half of a [sample](super::sample) must agree, since there are no witnesses.
+    Sample,
     /// The node sends nothing except on its links, so its pins poll for it. Half of them must agree. If they are
     /// of its own standing they may depend on it in turn, so one must do.
     Pins { are_peers: bool },
@@ -47,7 +51,7 @@ pub(super) struct Panel {
     pub set: WitnessSet,
     /// Those of the set that this node can ask.
     pub members: Vec<(PeerId, PublicKey)>,
-    me: PublicKey,
+    pub me: PublicKey,
     /// This node has a vote itself.
     has_vote: bool,
     /// At the only public member: each other producer with its own witnesses. Their blocks may be at none of the other pins.
@@ -59,7 +63,7 @@ impl Panel {
     pub fn of(
         config: &Config,
         around: &Neighbourhood,
-        office: Office<'_>,
+        (office, sample): (Office<'_>, &Sample),
         height: Height,
     ) -> Panel {
         let (roster, me) = (&config.roster, around.me);
@@ -69,6 +73,12 @@ impl Panel {
         };
         if !is_root {
             Panel::of_pins(config, around)
+        } else if roster.finality() == Finality::Host {
+            let set = match roster.public_len() {
+                0 | 1 => WitnessSet::of_equals(pinned_members(config)),
+                _ => roster.sample(&sample.seed),
+            };
+            Panel::new(Kind::Sample, set, config)
         } else if office.post.phase != Phase::Diskless {
             let (epoch, witnesses) = office.to_read();
             let known = witnesses.filter(|_| epoch != Digest::default());
@@ -78,9 +88,7 @@ impl Panel {
             Panel::new(Kind::Filed, office.witnesses.clone(), config)
         } else {
             // No other member is public, so a producer's witnesses are its pins.
-            let pinned =
-                config.pins.iter().map(|pin| pin.key).filter(|key| roster.find(key).is_some());
-            let pinned = pinned.chain([config.identity.key()]).collect();
+            let pinned = pinned_members(config);
             let listed = hidden_list(roster, me).filter(|listed| listed.is_subset(&pinned));
             let is_hub = listed.is_none() && roster.public_len() == 1;
             let writers = if is_hub { writers(roster, me, &pinned) } else { Vec::new() };
@@ -141,7 +149,7 @@ impl Panel {
 
     /// Whether the members go by this node's word in turn, since no other member is public.
     pub fn is_of_dependants(&self, roster: &Roster) -> bool {
-        self.kind == Kind::Filed && roster.public_len() < 2
+        matches!(self.kind, Kind::Filed | Kind::Sample) && roster.public_len() < 2
     }
 
     /// The set without this node.
@@ -164,7 +172,7 @@ impl Panel {
     pub fn admits(&self, post: &Post) -> bool {
         match self.kind {
             Kind::Epoch(epoch) => post.epoch == epoch && post.is_in_office(),
-            Kind::Filed | Kind::Pins { .. } => true,
+            Kind::Filed | Kind::Sample | Kind::Pins { .. } => true,
         }
     }
 
@@ -172,7 +180,9 @@ impl Panel {
     pub fn is_enough(&self, votes: Votes<'_>, abstains: bool) -> bool {
         let set = &self.set;
         match self.kind {
-            Kind::Epoch(_) | Kind::Filed => set.is_most(self.with_me(votes, abstains)),
+            Kind::Epoch(_) | Kind::Filed | Kind::Sample => {
+                set.is_most(self.with_me(votes, abstains))
+            }
             Kind::Pins { are_peers } => set.weight(votes) > 0 && (are_peers || set.is_half(votes)),
         }
     }
@@ -212,7 +222,7 @@ impl Panel {
         let others = self.others();
         !others.is_empty()
             && match self.kind {
-                Kind::Epoch(_) | Kind::Filed => {
+                Kind::Epoch(_) | Kind::Filed | Kind::Sample => {
                     others.is_half(votes) && self.set.is_most(|key| *key == self.me || votes(key))
                 }
                 Kind::Pins { .. } => self.is_enough(votes, false),
@@ -224,7 +234,7 @@ impl Panel {
     /// where the chain is.
     pub fn can_lead_far(&self, votes: Votes<'_>, is_settled: bool) -> bool {
         match self.kind {
-            Kind::Epoch(_) | Kind::Filed => {
+            Kind::Epoch(_) | Kind::Filed | Kind::Sample => {
                 let is_lost = !self.has_vote && !is_settled;
                 self.set.is_over_a_third(|key| *key != self.me && votes(key))
                     || is_lost && self.others().is_quorum(votes)
@@ -241,6 +251,12 @@ impl Panel {
         let (agreed, needed) = self.others().progress(votes, enough);
         (agreed, needed.max(1))
     }
+}
+
+/// This node and the members that it pins.
+fn pinned_members(config: &Config) -> BTreeSet<PublicKey> {
+    let pinned = config.pins.iter().map(|pin| pin.key);
+    pinned.filter(|key| config.roster.find(key).is_some()).chain([config.identity.key()]).collect()
 }
 
 /// The witnesses that the producers of all terms list, if this node is none of those producers and the list can

@@ -15,6 +15,7 @@ use rhizome_wire::wire::{MAX_SPAN_BYTES, PollAnswer};
 use super::answer::Answer;
 use super::holdings::Holdings;
 use super::panel::{Kind, Panel};
+use super::sample::Sample;
 use crate::survey::pause_after;
 
 /// A poll has room for this many bytes more than the member's last answer needed.
@@ -37,6 +38,7 @@ pub(super) struct Asker {
     pub cut_off: Vec<PublicKey>,
     /// The votes are to show that there is no block. That takes firm ones, and a quorum.
     pub denies: bool,
+    pub sample: Sample,
 }
 
 impl Asker {
@@ -68,6 +70,8 @@ struct Voter {
     needs: usize,
     /// One of its answers has left old heights out.
     was_cut: bool,
+    /// By its latest answer, the member has never had a block.
+    is_empty: bool,
 }
 
 pub(super) struct Read {
@@ -157,7 +161,7 @@ impl Read {
         // A member that has just started may have an old disk. Only one that has just started too makes do with its
         // word, or a network could never restart as a whole.
         let has_caught_up = match self.panel.kind {
-            Kind::Epoch(_) | Kind::Filed => answer.is_settled || !asker.is_settled,
+            Kind::Epoch(_) | Kind::Filed | Kind::Sample => answer.is_settled || !asker.is_settled,
             Kind::Pins { .. } => true,
         };
         let is_vote = has_caught_up && self.panel.admits(&answer.post);
@@ -174,6 +178,7 @@ impl Read {
         let rank = |answer: &Answer| (answer.asked_at, answer.is_firm);
         if voter.latest.as_ref().map(rank) < Some(rank(&answer)) {
             voter.excuses.retain(|height, _| answer.held.iter().any(|span| span.contains(height)));
+            voter.is_empty = !answer.is_cut && answer.listed().next().is_none();
             voter.latest = Some(answer);
             voter.review(own);
         }
@@ -241,6 +246,16 @@ impl Read {
 
     /// Whether these voters are enough for this node.
     pub fn is_enough(&self, asker: &Asker, votes: Votes<'_>) -> bool {
+        self.weighs_enough(asker, votes) && !self.may_be_island(asker, votes)
+    }
+
+    fn may_be_island(&self, asker: &Asker, votes: Votes<'_>) -> bool {
+        let is_empty = |key: &PublicKey| self.voters.get(key).is_some_and(|voter| voter.is_empty);
+        let Panel { kind, set, me, .. } = &self.panel;
+        *kind == Kind::Sample && !asker.sample.is_no_island((set, *me), votes, &is_empty)
+    }
+
+    fn weighs_enough(&self, asker: &Asker, votes: Votes<'_>) -> bool {
         if asker.denies && !self.panel.is_quorum(votes, false) {
             false
         } else if asker.is_settled {
@@ -253,8 +268,10 @@ impl Read {
     pub fn out_of_touch(&self, asker: &Asker, votes: Votes<'_>) -> NotReady {
         if self.panel.kind == Kind::Epoch(Default::default()) {
             return NotReady::NoEpoch;
+        } else if self.weighs_enough(asker, votes) && self.may_be_island(asker, votes) {
+            return NotReady::AmongEmpty;
         }
-        let (agreed, needed) = self.panel.progress(votes, |votes| self.is_enough(asker, votes));
+        let (agreed, needed) = self.panel.progress(votes, |votes| self.weighs_enough(asker, votes));
         NotReady::OutOfTouch { agreed, needed }
     }
 

@@ -66,7 +66,14 @@ impl Node {
         let Node { searches, table, multicast } = self;
         let Multicast { config, transfers, around, out, .. } = multicast;
         let names = searches
-            .handle_upkeep(at(ms), config, transfers, &around.neighbours, &mut out.uplink, |_| None)
+            .handle_upkeep(
+                at(ms),
+                config,
+                transfers,
+                &around.neighbours,
+                &mut out.uplink,
+                |_, _| NoBlock::Unknown,
+            )
             .into_iter();
         let pulls = names
             .flat_map(|name| searches.poll_pulls(at(ms), name, table, multicast))

@@ -119,6 +119,7 @@ impl From<BlockError> for Refusal {
             }
             // A 410 would promise that this node never has the block, and a holder may yet return.
             BlockError::Forgotten => refusal(StatusCode::FAILED_DEPENDENCY, "forgotten"),
+            BlockError::NotHere => refusal(StatusCode::SERVICE_UNAVAILABLE, "not_here"),
             BlockError::Fetching => refusal(StatusCode::SERVICE_UNAVAILABLE, "fetching"),
             BlockError::NotReady(_) => refusal(StatusCode::SERVICE_UNAVAILABLE, "not_ready"),
             BlockError::Disk(_) => refusal(StatusCode::SERVICE_UNAVAILABLE, "disk"),
@@ -131,6 +132,7 @@ impl From<FetchError> for Refusal {
     fn from(error: FetchError) -> Self {
         match error {
             FetchError::NotFound => Self::new(StatusCode::NOT_FOUND, "not_found", error),
+            FetchError::NotHere => Self::new(StatusCode::SERVICE_UNAVAILABLE, "not_here", error),
             FetchError::Arriving => Self::new(StatusCode::SERVICE_UNAVAILABLE, "fetching", error),
             FetchError::Unknown => Self::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", error),
             FetchError::Disk => Self::new(StatusCode::SERVICE_UNAVAILABLE, "disk", error),

@@ -1,4 +1,4 @@
-//! What a chain needs of a producer beyond moving its blocks: that it confirms no height twice, and
+//! What a chain without [finality](crate::finality) of its own needs of a producer beyond moving its blocks: that it confirms no height twice, and
 //! that a confirmed block outlives its disk. No part of this does any I/O.
 //!
 //! What a producer signs is written ahead to its disk, as a Raft node does with its vote. But that disk may be
@@ -32,10 +32,12 @@ use std::ops::Deref;
 
 use bytes::Bytes;
 use rhizome_mesh::wire::Digest;
-use rhizome_mesh::{Backend, BlockName, Config, Height, Member, Mesh, Message, PublicKey, Time};
+use rhizome_mesh::{Backend, BlockName, Config, Height, Mesh, Message, PublicKey, Time};
+use rhizome_transport::sans_io::check_height;
 
 use self::askers::Askers;
-use self::claim::{Nonce, SignedClaim};
+pub(crate) use self::claim::Nonce;
+use self::claim::SignedClaim;
 use self::claims::Claims;
 use self::pages::Pages;
 use self::recall::Recall;
@@ -68,17 +70,18 @@ impl Records for Ledger {
     }
 }
 
-/// What a [`Chain`] needs on the disk.
+/// What a [`Chain`](crate::finality::Chain) needs on the disk.
 #[derive(Clone, Debug)]
 pub enum Save {
     /// A record for the log. It must not be overtaken by a block that is signed later.
     Start(Start),
-    /// The bytes to give [`Chain::new`] after a restart.
+    /// The bytes to give [`Chain::new`](crate::finality::Chain::new) after a restart.
     Claims(Bytes),
 }
 
-/// One process's part as a producer, if it is one, and as a witness.
-pub struct Chain {
+/// One process's part as a producer, if it is one, and as a witness. [`Chain`](crate::finality::Chain) describes the
+/// methods that it passes on.
+pub(crate) struct Confirmer {
     witnesses: Witnesses,
     recall: Recall,
     claims: Claims,
@@ -97,16 +100,15 @@ pub struct Chain {
     pub(crate) insists_on_copies: bool,
 }
 
-impl Chain {
-    /// `nonce` must be new at every start. `claims` are the bytes of the last [`Save::Claims`] that the disk has.
-    pub fn new(config: &Config, nonce: Nonce, ledger: &Ledger, claims: &[u8]) -> Chain {
+impl Confirmer {
+    pub fn new(config: &Config, nonce: Nonce, ledger: &Ledger, claims: &[u8]) -> Confirmer {
         let recall = Recall::new(nonce, ledger.start(&config.identity.key()));
         let (claims, pages) = (Claims::recover(claims), Pages::new(nonce));
         let witnesses = Witnesses::unknown(config);
         let drawn = u128::from_be_bytes(nonce);
         let [receipts, unattended] = [drawn, drawn >> 64].map(|seed| Receipts::new(seed as u64));
         let (unconfirmed, ended, confirmed, cleared_at) = Default::default();
-        Chain {
+        Confirmer {
             witnesses,
             recall,
             claims,
@@ -122,36 +124,50 @@ impl Chain {
         }
     }
 
-    /// How many of the blocks that this node has signed are not confirmed, and may yet be.
     pub fn unconfirmed(&self) -> usize {
         self.unconfirmed.own_len()
     }
 
-    /// Whether the witnesses have said what this node has signed before its start.
     pub fn readiness(&self) -> Result<(), NotReady> {
         self.recall.readiness(&self.witnesses)
     }
 
-    /// Whether this producer's next block would get [`PublishError::Outdated`].
-    pub fn is_outdated<B: Backend>(&self, mesh: &Mesh<B>) -> bool {
-        if !self.recall.starts.is_outdated() || self.readiness().is_err() {
-            return false;
-        }
-        own_entry(mesh).is_some_and(|me| {
-            let next = mesh.step_from(Height::MAX).plus(1).0.max(*me.term().start());
-            me.producer && me.term().contains(&next) && me.signer_at(next).is_none()
-        })
+    /// Whether the witnesses have shown that this disk is outdated.
+    pub fn is_outdated(&self) -> bool {
+        self.recall.starts.is_outdated() && self.readiness().is_ok()
     }
 
-    /// Takes the operator's word that this node's key has signed nothing above a height, and that no other
-    /// process signs with it.
+    /// The highest height that this key may have signed before the start, once this process may sign above that.
+    pub fn signed_before(&self) -> Option<Height> {
+        self.recall.starts.may_sign().then(|| self.recall.highest().max(self.word()))
+    }
+
+    /// Gives up all waits for receipts, and returns the blocks of those that clients have begun.
+    pub fn end_all_waits(&mut self) -> impl Iterator<Item = BlockName> + use<> {
+        self.unconfirmed = Unconfirmed::default();
+        self.unattended.retain(|_| false);
+        self.receipts.take_waiting()
+    }
+
+    /// Accounts for a block that this process signs while the confirmer is dormant.
+    pub fn record_signing(&mut self, height: Height) {
+        self.recall.starts.handle_signing(height);
+    }
+
+    /// Ends the dormancy. The host's last word goes on counting.
+    pub fn wake<B: Backend>(&mut self, mesh: &mut Mesh<B>) {
+        if let Some(highest) = mesh.highest_signed() {
+            mesh.set_highest_signed(None);
+            self.vouch(mesh, highest);
+        }
+    }
+
     pub fn vouch<B: Backend>(&mut self, mesh: &mut Mesh<B>, highest: Height) {
         self.follow_roster(mesh);
         self.recall.vouch(highest, &self.witnesses);
         mesh.set_word(self.word());
     }
 
-    /// The height of the last word, or 0. Nothing is signed up to it.
     pub fn word(&self) -> Height {
         self.recall.starts.word()
     }
@@ -161,13 +177,11 @@ impl Chain {
         self.recall.starts.is_word_synced()
     }
 
-    /// The next thing for the disk to sync. The host answers each with [`handle_saved`](Self::handle_saved).
     pub fn poll_save(&mut self, now: Time) -> Option<Save> {
         let start = self.recall.starts.poll_save(now).map(Save::Start);
         start.or_else(|| self.claims.poll_save(now).map(Save::Claims))
     }
 
-    /// The disk has synced something, or has failed to. What failed comes again.
     pub fn handle_saved<B: Backend>(
         &mut self,
         now: Time,
@@ -184,7 +198,6 @@ impl Chain {
         }
     }
 
-    /// Checks a height for which the mesh knows no header.
     pub fn check_signing<B: Backend>(
         &mut self,
         now: Time,
@@ -195,20 +208,11 @@ impl Chain {
         self.follow_roster(mesh);
         mesh.synced(now).map_err(|reason| PublishError::NotReady(reason.into()))?;
         self.readiness().map_err(PublishError::NotReady)?;
-        let previous = mesh.step_from(height);
-        if height > previous.plus(rhizome_transport::Publish::MAX_STEP) && !may_leap {
-            Err(PublishError::Leap { previous })
-        } else if Some(height) <= mesh.newest_signed() && !mesh.has_failed_to_sign(height)
-            || mesh.is_closed(height)
-            || mesh.is_before_refounding(height)
+        let is_used_up = mesh.is_before_refounding(height)
             || !self.witnesses.is_off && !mesh.may_vouch(height)
-            || self.recall.is_used_up(height, &self.witnesses)
-            || mesh.is_left_behind(height)
-        {
-            // These may be the bytes of the block that is on its way.
-            mesh.has_heard_of(height).map_err(|reason| PublishError::NotReady(reason.into()))?;
-            Err(PublishError::TooOld)
-        } else if self.recall.starts.is_outdated() && !has_signer(mesh, height) {
+            || self.recall.is_used_up(height, &self.witnesses);
+        check_height(mesh, height, may_leap, is_used_up)?;
+        if self.recall.starts.is_outdated() && mesh.signer_at(height).is_none() {
             Err(PublishError::Outdated)
         } else if !self.witnesses.is_off && self.unconfirmed.forbids(now, mesh, height) {
             Err(PublishError::Busy)
@@ -224,15 +228,12 @@ impl Chain {
         }
     }
 
-    /// What a remote signer is to be told with the block of a height.
     pub fn asker<B: Backend>(&self, mesh: &Mesh<B>, height: Height) -> Asker {
-        let signer = own_entry(mesh).and_then(|me| me.signer_at(height.0));
+        let signer = mesh.signer_at(height);
         let (starts, signed) = (&self.recall.starts, self.recall.shown_under(signer).0);
         Asker { start: starts.newest(), signed, is_outdated: starts.is_outdated() }
     }
 
-    /// Whether another producer's block at a height may have lost to one that this node signed before its start. Only
-    /// the witnesses can then refuse other bytes.
     pub fn may_have_won<B: Backend>(&self, mesh: &Mesh<B>, height: Height) -> bool {
         let is_anothers = mesh.header(height).is_some_and(|header| {
             let fields = header.fields();
@@ -241,8 +242,6 @@ impl Chain {
         is_anothers && !self.witnesses.is_off && self.recall.may_have_used(height, &self.witnesses)
     }
 
-    /// Starts to wait until enough other nodes have stored a block. One
-    /// [confirmation](Self::poll_confirmation) answers all the calls that were made meanwhile.
     pub fn confirm<B: Backend>(
         &mut self,
         now: Time,
@@ -270,17 +269,14 @@ impl Chain {
         self.end_waits(now, mesh);
     }
 
-    /// The next wait that has ended, with enough copies or not.
     pub fn poll_confirmation(&mut self) -> Option<Confirmation> {
         self.ended.pop_front()
     }
 
-    /// The next block for the host to record by [`Ledger::confirmation`], whether or not a client has waited for it.
     pub fn poll_confirmed(&mut self) -> Option<BlockName> {
         self.confirmed.pop_front()
     }
 
-    /// Sends the receipts for a block that the disk has synced.
     pub fn handle_stored<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>, height: Height) {
         self.follow_roster(mesh);
         self.receipts.end_if_over(now, mesh, &self.witnesses, height);
@@ -288,15 +284,12 @@ impl Chain {
         self.askers.handle_stored(now, mesh, &self.claims, height);
     }
 
-    /// Ends the wait for a block whose copy here is damaged. Others can get it only if the client
-    /// puts it again, which it does once it has its answer.
     pub fn handle_damaged<B: Backend>(&mut self, now: Time, mesh: &Mesh<B>, name: BlockName) {
         self.follow_roster(mesh);
         self.receipts.handle_damaged(now, mesh, &self.witnesses, name);
         self.ended.extend(self.receipts.poll_confirmation());
     }
 
-    /// Answers a producer's question from the `records`, or takes in a witness's answer.
     pub fn handle_message<B: Backend>(
         &mut self,
         now: Time,
@@ -351,7 +344,6 @@ impl Chain {
         }
     }
 
-    /// Asks again what has not been answered, and ends the waits that are over.
     pub fn handle_timeout<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>) {
         self.follow_roster(mesh);
         self.recall.handle_timeout(now, mesh, &self.witnesses, &mut self.claims);
@@ -363,7 +355,6 @@ impl Chain {
         self.pages.review(now, mesh, &self.claims);
     }
 
-    /// When [`handle_timeout`](Self::handle_timeout) is next needed.
     pub fn poll_timeout(&self) -> Time {
         self.recall
             .poll_timeout(&self.witnesses)
@@ -373,7 +364,6 @@ impl Chain {
             .min(self.askers.poll_timeout())
     }
 
-    /// The message that says that its sender has this block synced, is in office in this epoch, has long been calm, and has no claim.
     pub fn receipt(office: Digest, name: BlockName) -> Vec<u8> {
         let giver = Giver { office, claim: 0, incarnation: 0, calm_s: u16::MAX };
         Said::Receipts(giver, None, vec![name]).to_vec()
@@ -439,7 +429,7 @@ impl Chain {
         names: &[BlockName],
     ) {
         if self.witnesses.contains(&from) && !self.recall.starts.has_won_with(number) {
-            for name in names.iter().filter(|name| !has_signer(mesh, name.height)) {
+            for name in names.iter().filter(|name| mesh.signer_at(name.height).is_none()) {
                 self.receipts.handle_twin(name.height);
                 self.unattended.handle_twin(name.height);
             }
@@ -522,14 +512,4 @@ impl Chain {
             }
         }
     }
-}
-
-fn own_entry<B: Backend>(mesh: &Mesh<B>) -> Option<&Member> {
-    let Config { roster, identity, .. } = mesh.config();
-    Some(roster.member(roster.find(&identity.key())?))
-}
-
-/// Whether a remote signer guards this node's height by a record of its own.
-fn has_signer<B: Backend>(mesh: &Mesh<B>, height: Height) -> bool {
-    own_entry(mesh).is_some_and(|me| me.signer_at(height.0).is_some())
 }

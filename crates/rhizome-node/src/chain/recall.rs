@@ -200,7 +200,8 @@ impl Recall {
         self.shown.get(&signer).map_or(Height::ZERO, SignedHeader::height)
     }
 
-    fn highest(&self) -> Height {
+    /// The highest height that a witness has shown.
+    pub fn highest(&self) -> Height {
         self.shown.values().map(SignedHeader::height).max().unwrap_or(Height::ZERO)
     }
 

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rhizome_mesh::{Block, BlockName, Event, Height, Time};
+use rhizome_mesh::{Block, BlockName, Event, Finality, Height, Time};
 use rhizome_transport::{Holdings, Host, Mesh, Publish};
 use tokio::sync::{oneshot, watch};
-use tracing::{error, warn};
+use tracing::{debug, error, info, warn};
 
 use super::beginnings::Beginnings;
 use super::checks::Checks;
@@ -20,7 +20,8 @@ use super::objection::Objection;
 use super::office::Stall;
 use super::own_copies::OwnCopies;
 use super::{Driver, Shared};
-use crate::chain::{Chain, Confirmation};
+use crate::chain::Confirmation;
+use crate::finality::Chain;
 use crate::sans_io::{Note, Part, Priority, Request, Requests, StreamCall, Streams, Write};
 use crate::store::{ReadError, Store};
 use crate::{Asker, BlockError, NotReady, PublishError};
@@ -116,11 +117,21 @@ impl NodeHost {
 
     /// See [`Chain::vouch`]. `synced` is answered once the disk has the word.
     pub fn vouch(driver: &mut Driver, highest: Height, synced: oneshot::Sender<()>) {
-        warn!(highest = highest.0, "taking the operator's word for what this node has signed");
+        match driver.mesh.roster().finality() {
+            Finality::Witnesses => {
+                warn!(
+                    highest = highest.0,
+                    "taking the operator's word for what this node has signed"
+                )
+            }
+            Finality::Host => {
+                debug!(highest = highest.0, "the host has said what this key has signed")
+            }
+        }
         driver.host.chain.vouch(&mut driver.mesh, highest);
         driver.host.words.retain(|caller| !caller.is_closed());
         driver.host.words.push(synced);
-        driver.host.answer_words();
+        driver.host.follow_chain(driver.now(), &driver.mesh);
     }
 
     fn check_room(&self) -> Result<(), String> {
@@ -209,6 +220,7 @@ impl NodeHost {
             {
                 BlockError::Fetching
             }
+            Err(NotReady::Mesh(rhizome_mesh::NotReady::Undeniable)) => BlockError::NotHere,
             Err(NotReady::Mesh(rhizome_mesh::NotReady::Pruned)) => BlockError::Forgotten,
             Err(reason) => BlockError::NotReady(reason),
             Ok(()) => BlockError::Unknown,
@@ -231,8 +243,14 @@ impl NodeHost {
         }
         let was_outdated = std::mem::replace(&mut self.is_outdated, self.chain.is_outdated(mesh));
         if self.is_outdated && !was_outdated {
-            error!("{}", PublishError::Outdated);
+            match mesh.roster().finality() {
+                Finality::Witnesses => error!("{}", PublishError::Outdated),
+                Finality::Host => {
+                    info!("signing nothing until the host calls PUT /v1/highest-signed")
+                }
+            }
         }
+        self.answer_words();
     }
 
     fn answer_callers(&mut self) {

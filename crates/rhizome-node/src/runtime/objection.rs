@@ -48,7 +48,7 @@ impl Objection {
         let Err(error) = check_none_disowned(disowned.iter().copied()) else {
             return Objection(None);
         };
-        warn!(%error, "signing and confirming nothing until the witnesses bear the roster out");
+        warn!(%error, "signing and confirming nothing until other members bear the roster out");
         Objection(Some(error.to_string()))
     }
 

@@ -13,7 +13,8 @@ pub use self::requests::{Note, Priority, Request, Requests, Write};
 pub(crate) use self::rosters::check_none_disowned;
 pub use self::rosters::{check_reload, judge_roster};
 pub use self::streams::{Part, StreamCall, Streams};
-pub use crate::chain::{Chain, Confirmation, Records, Save};
+pub use crate::chain::{Confirmation, Records, Save};
+pub use crate::finality::Chain;
 pub use crate::store::{
     Condition, Fact, Found, Header, Ledger, MAX_EXTRA_BLOCKS, Outline, Segment, Start,
 };

@@ -39,7 +39,7 @@ pub fn check_reload<B: Backend>(
     } else {
         Knowledge::Current
     };
-    let (last, epoch) = (Some(Outline::of(mesh.roster())), mesh.epoch().cloned());
+    let (last, epoch) = (Some(Outline::of(mesh.roster())), mesh.last_epoch().cloned());
     judge_roster(next, &Past { last, ledger, epoch, knowledge })?;
     if may_disown {
         return Ok(());

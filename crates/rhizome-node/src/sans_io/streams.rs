@@ -8,7 +8,7 @@ use tracing::debug;
 
 use super::batches::{Batch, MOST_BYTES};
 use super::requests::{Priority, Request, Write};
-use crate::chain::Chain;
+use crate::finality::Chain;
 
 /// A call to publish whose bytes are still to come.
 #[derive(Clone)]

@@ -4,30 +4,25 @@ use std::collections::BTreeSet;
 
 use rhizome_link::PeerId;
 
-use super::{Member, Roster, Standing, WitnessSet};
+use super::{Finality, Member, Roster, Standing, WitnessSet};
 use crate::names::PublicKey;
 
 impl Roster {
     /// The witnesses for the blocks around a height, weighted by their stakes: those that all its producers list, or
     /// else the public members, without the producers of other terms. Of more than [`WitnessSet::SEATS`] they are a
-    /// public lot. They change only where a [term](Self::terms) begins or ends.
+    /// public lot. They change only where a [term](Self::terms) begins or ends. Under [`Finality::Host`] there are none.
     pub fn wish(&self, height: u64) -> WitnessSet {
-        self.seated(self.candidates(height))
+        seated(self.candidates(height), &self.network_id())
     }
 
     /// The same for all public members, whatever their terms and the producers' lists.
     pub fn stakeholders(&self) -> WitnessSet {
-        self.seated(self.public_members().filter(|member| member.stake > 0).collect())
+        self.sample(&self.network_id())
     }
 
-    fn seated(&self, candidates: Vec<&Member>) -> WitnessSet {
-        if candidates.len() <= WitnessSet::SEATS {
-            return candidates.iter().map(|member| (member.key, member.stake)).collect();
-        }
-        let seed = self.network_id();
-        WitnessSet::draw(
-            candidates.into_iter().map(|member| (member.key, member.stake, lot(&seed, member))),
-        )
+    /// The same by another lot, which nobody can work out without the seed.
+    pub fn sample(&self, seed: &[u8; 32]) -> WitnessSet {
+        seated(self.public_members().filter(|member| member.stake > 0).collect(), seed)
     }
 
     /// Whether the [wish](Self::wish) at a height is the producers' list of `witnesses`.
@@ -55,9 +50,9 @@ impl Roster {
     }
 
     /// Whether the members can form an epoch. They cannot if some are hidden and under two are public, since
-    /// then no set of witnesses could all reach each other.
+    /// then no set of witnesses could all reach each other. Under [`Finality::Host`] they do not.
     pub fn has_epochs(&self) -> bool {
-        self.public_len() >= self.len().min(2)
+        self.finality == Finality::Witnesses && self.public_len() >= self.len().min(2)
     }
 
     /// The members that have an address.
@@ -75,6 +70,9 @@ impl Roster {
     }
 
     fn candidates(&self, height: u64) -> Vec<&Member> {
+        if self.finality == Finality::Host {
+            return Vec::new();
+        }
         let staked = self.public_members().filter(|member| member.stake > 0);
         let listed = self.common_witnesses(height).unwrap_or_default();
         let in_office: BTreeSet<_> =
@@ -110,6 +108,15 @@ impl Roster {
         // Without the producers, the witnesses stay the same when those change their keys.
         common(false).or_else(|| common(true)).filter(|listed| listed.len() <= WitnessSet::SEATS)
     }
+}
+
+fn seated(candidates: Vec<&Member>, seed: &[u8; 32]) -> WitnessSet {
+    if candidates.len() <= WitnessSet::SEATS {
+        return candidates.iter().map(|member| (member.key, member.stake)).collect();
+    }
+    WitnessSet::draw(
+        candidates.into_iter().map(|member| (member.key, member.stake, lot(seed, member))),
+    )
 }
 
 fn lot(seed: &[u8; 32], member: &Member) -> u32 {

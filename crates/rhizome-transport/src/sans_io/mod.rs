@@ -6,9 +6,11 @@ mod dispatcher;
 mod environment;
 mod load;
 mod publishing;
+mod signing;
 mod vitals;
 
 pub use self::calls::{Outcome, Publish, Published, Repeat};
 pub use self::dispatcher::Dispatcher;
 pub use self::environment::Environment;
+pub use self::signing::{check_height, check_hosted_height, is_covered_by_word};
 pub use self::vitals::Vitals;

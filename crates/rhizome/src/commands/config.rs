@@ -5,7 +5,7 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::process::ExitCode;
 
-use rhizome_mesh::{Offer, WithoutPosition};
+use rhizome_mesh::{Finality, Offer, WithoutPosition};
 use rhizome_node::sans_io::MAX_EXTRA_BLOCKS;
 use rhizome_node::{
     Config, ConfigError, OpenError, RosterSource, Settings, SmallBuffers, Standing, StartError,
@@ -88,7 +88,17 @@ pub fn run(Args { action: Action::Check { options, disown } }: Args) -> anyhow::
         stdout(),
         "# While the client keeps up and no height is disputed, they take {usual} MiB."
     )?;
-    if is_producer {
+    if roster.finality() == Finality::Host {
+        let calls = [
+            roster.clock().is_none().then_some("the position"),
+            (is_producer && config.signer.is_none())
+                .then_some("the highest height that its key has signed"),
+        ];
+        writeln!(stdout(), "# Finality is the host's, so the mesh confirms no block.")?;
+        for call in calls.into_iter().flatten() {
+            writeln!(stdout(), "# After each start the node needs {call}.")?;
+        }
+    } else if is_producer {
         let mib = mesh.most_bytes_abandoned() >> 20;
         writeln!(stdout(), "# Its own blocks that are never confirmed may take {mib} MiB more.")?;
     }
@@ -149,7 +159,8 @@ fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Res
                 .into(),
         );
     }
-    if is_producer && config.publish_copies == 0 && config.roster.len() > 1 {
+    let is_witnessed = config.roster.finality() == Finality::Witnesses;
+    if is_producer && is_witnessed && config.publish_copies == 0 && config.roster.len() > 1 {
         warnings.push("with `publish_copies = 0`, no block is confirmed: a lost disk could lose one that has had its 202, and sign its height again".into());
     }
     warnings.extend(config.witness_warnings());

@@ -19,6 +19,8 @@ const EARLIER_PATIENCE: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// Have a producer sign a block and send it to every node, and wait until others have stored it.
+///
+/// With `finality = "host"` it waits only until the producer has.
 #[derive(clap::Args)]
 pub struct Args {
     /// The block's bytes, or `-` for standard input.
@@ -111,6 +113,9 @@ pub fn run(Args { file, height, leap, mut stream, client }: Args) -> anyhow::Res
         Some(refusal) if is_guessed && refusal.error == "not_ready" => {
             error.context("nothing is signed; run the same command again")
         }
+        Some(refusal) if refusal.error == "outdated" => {
+            error.context(format!("block {height} is not signed; to try again, give `--height {height}`"))
+        }
         // Without the height, a second try would publish the same bytes as another block.
         Some(refusal) if refusal.is_temporary => error.context(format!(
             "block {height} is not confirmed; to try again, give `--height {height}`"
@@ -154,7 +159,9 @@ impl Past {
         let newest = match status.newest_height.filter(|_| needs_bytes || !is_held) {
             None => Vec::new(),
             Some(height) => match await_earlier(|| client.block(height, None)) {
-                Err(error) if Refusal::is_final(&error) => Vec::new(),
+                Err(error) if Refusal::is_final(&error) || Refusal::is(&error, "not_here") => {
+                    Vec::new()
+                }
                 answer => answer?,
             },
         };

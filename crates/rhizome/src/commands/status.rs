@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use rhizome_explain::Cause;
-use rhizome_node::{CutOffPeer, MemberName, PeerStatus, Peers, Standing, Status};
+use rhizome_node::{CutOffPeer, Finality, MemberName, PeerStatus, Peers, Standing, Status};
 use serde::Serialize;
 
 use super::witnesses;
@@ -106,7 +106,10 @@ fn own_problems(status: &Status) -> Vec<String> {
     }
     problems.extend(status.mismatch.clone().filter(|_| lacks_links(status)));
     problems.extend(status.signing_error.clone());
-    problems.extend(status.outdated.then(|| rhizome_node::PublishError::Outdated.to_string()));
+    problems.extend(status.outdated.then(|| match status.finality {
+        Finality::Witnesses => rhizome_node::PublishError::Outdated.to_string(),
+        Finality::Host => "it signs nothing until its host calls PUT /v1/highest-signed".into(),
+    }));
     problems.extend(status.position_warning.clone());
     if let Some(error) = &status.roster_error {
         problems.push(format!("its last roster was refused: {error}"));
@@ -259,14 +262,12 @@ fn print_status(out: &mut impl Write, status: &Status, problems: &[String]) -> i
         "holds    {}",
         if heights.is_empty() { "nothing".to_owned() } else { heights.join(", ") }
     )?;
-    writeln!(
-        out,
-        "blocks   {} delivered, {} missing, {} damaged, {} unconfirmed",
-        status.seq,
-        status.missing,
-        status.damaged.len(),
-        status.unconfirmed_blocks
-    )?;
+    let Status { seq, missing, damaged, unconfirmed_blocks, .. } = status;
+    write!(out, "blocks   {seq} delivered, {missing} missing, {} damaged", damaged.len())?;
+    match status.finality {
+        Finality::Witnesses => writeln!(out, ", {unconfirmed_blocks} unconfirmed")?,
+        Finality::Host => writeln!(out)?,
+    }
     status.position.iter().try_for_each(|position| writeln!(out, "position {position}"))?;
     let downlink =
         status.downlink_mbit.map_or("no limit".into(), |mbit| format!("{mbit:.0} Mbit/s"));

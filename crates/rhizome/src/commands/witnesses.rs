@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use rhizome_node::{EpochStatus, PublicKey, Status};
+use rhizome_node::{EpochStatus, Finality, PublicKey, Status};
 
 use super::status::named;
 
@@ -55,6 +55,9 @@ pub fn problems(status: &Status) -> Vec<String> {
 }
 
 pub fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
+    if status.finality == Finality::Host {
+        return writeln!(out, "finality the host's");
+    }
     let Some(epoch) = &status.epoch else { return writeln!(out, "epoch    none") };
     let EpochStatus { number, hash, witnesses, witnesses_up, witnesses_needed, .. } = epoch;
     let part = match (epoch.is_witness, epoch.is_in_office) {

@@ -23,6 +23,7 @@ mod fast_links;
 mod faults;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod heap;
+mod host_finality;
 #[cfg(feature = "lab")]
 mod hostile;
 mod hosts;

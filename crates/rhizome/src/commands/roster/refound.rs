@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use rhizome_mesh::{Genesis, Standing};
+use rhizome_mesh::{Finality, Genesis, Standing};
 
 use super::file::{RosterFile, set};
 use crate::client::Client;
@@ -33,6 +33,10 @@ pub struct Args {
 pub fn run(Args { roster: path, above, client }: Args) -> anyhow::Result<ExitCode> {
     let mut file = RosterFile::read(path)?;
     let old = &file.roster;
+    ensure!(
+        old.finality() == Finality::Witnesses,
+        "this roster leaves finality to the host, and has no witnesses; to get some, delete its line `finality` first"
+    );
     let status = client.status().context("cannot ask a node for its epoch and heights")?;
     ensure!(
         status.network == old.network(),
@@ -50,7 +54,11 @@ pub fn run(Args { roster: path, above, client }: Args) -> anyhow::Result<ExitCod
         "the node knows of a block at height {newest}, so --above must be at least that"
     );
 
-    let known = status.epoch.map(|epoch| epoch.number).max(old.genesis().map(|line| line.epoch));
+    let known = status
+        .epoch
+        .map(|epoch| epoch.number)
+        .or(status.last_epoch)
+        .max(old.genesis().map(|line| line.epoch));
     let (next, witnesses) = (above.saturating_add(1), old.wish(above.saturating_add(1)));
     let genesis = Genesis::after(known.unwrap_or(0), &witnesses, above);
     let value =

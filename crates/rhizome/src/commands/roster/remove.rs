@@ -9,7 +9,7 @@ use super::file::RosterFile;
 /// Delete entries from a roster file.
 ///
 /// A witness that is deleted counts as down until others have taken over. So set its stake to 0 first, and wait until
-/// `rhizome status` shows the next epoch. A producer needs a `last_height` first.
+/// `rhizome status` shows the next epoch. With `finality = "host"` that is needless. A producer needs a `last_height` first.
 #[derive(clap::Args)]
 pub struct Args {
     /// The roster file.

@@ -9,7 +9,8 @@ use super::file::{RosterFile, set};
 
 /// Set members' stakes in a roster file.
 ///
-/// The new weights count once over two thirds of the old stake, and of the new, run with the file.
+/// The new weights count once over two thirds of the old stake, and of the new, run with the file. With
+/// `finality = "host"` they count at once.
 #[derive(clap::Args)]
 pub struct Args {
     /// The roster file.
