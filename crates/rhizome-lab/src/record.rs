@@ -50,6 +50,8 @@ pub enum Fact {
     Unlisted { node: NodeId },
     /// The roster gives a node this stake. Without such a record it has 1.
     Staked { node: NodeId, stake: u64 },
+    /// The roster leaves finality to the host.
+    HostFinality,
     /// A client or a clock gives each node the position, and these nodes may produce.
     PositionGiven { producers: Vec<NodeId> },
     /// A node's rate caps from now on, less what other people's traffic is due.
@@ -268,7 +270,8 @@ impl fmt::Display for Setting {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Outcome {
-    /// The producer has signed the block, and says that other nodes have stored it.
+    /// The producer has signed the block, and says that other nodes have stored it. After [`Fact::HostFinality`] it says
+    /// only that its own disk has.
     Accepted,
     /// The producer said no, or was not there.
     Refused,

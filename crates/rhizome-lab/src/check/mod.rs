@@ -17,6 +17,7 @@ mod fair;
 mod faults;
 mod footprint;
 mod history;
+mod host_finality;
 mod isolated;
 mod lean;
 mod load;
@@ -35,6 +36,8 @@ mod tail;
 mod votes;
 mod watermark;
 mod witnesses;
+
+use rhizome_mesh::Finality;
 
 use self::history::History;
 pub(crate) use self::history::links_in_envelope;
@@ -99,7 +102,10 @@ pub fn judge(mut records: Vec<Record>) -> Report {
     let mut limits = vec![
         ("neighbours", neighbours::judge(&history)),
         ("footprint", footprint::judge(&history, &usage)),
-        ("confirmed", confirmed::judge(&history)),
+        match history.finality {
+            Finality::Witnesses => ("confirmed", confirmed::judge(&history)),
+            Finality::Host => ("modest", host_finality::judge(&history)),
+        },
         ("arrives", arrives::judge(&links, &owed)),
         ("deadline", deadline::judge(&history, &links, &owed)),
         ("up-to-date", up_to_date),

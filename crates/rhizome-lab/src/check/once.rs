@@ -8,6 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use rhizome_mesh::Finality;
+
 use super::history::{Call, History, Node, SECOND};
 use super::{confirmed, finding};
 use crate::plan::{Disk, NodeId};
@@ -93,7 +95,7 @@ pub(super) fn judge(history: &History) -> Finding {
         let Some(first) = block.accepted().filter(|call| history.is_honest(call.producer)) else {
             continue;
         };
-        if died_with_the_disk(history, *height, &first) {
+        if history.finality == Finality::Witnesses && died_with_the_disk(history, *height, &first) {
             breaches.push(format!("confirmed block {height} was lost with its producer's disk"));
         }
         let mut again = block.calls.iter().filter(|call| call.outcome == Outcome::Accepted);

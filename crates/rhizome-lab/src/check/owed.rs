@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use rhizome_mesh::Finality;
+
 use super::confirmed;
 use super::history::{Block, Call, History, MILLISECOND, SECOND};
 use super::witnesses::{Quorum, has_quorum};
@@ -100,7 +102,8 @@ pub(super) fn had_to_refuse(history: &History, height: u64, call: &Call) -> bool
         && (lacks_a_quorum(history, call)
             || is_stale_turn(history, height, call)
             || would_overrun_the_window(history, height, call)
-            || would_prune_an_unconfirmed_block(history, height, call))
+            || history.finality == Finality::Witnesses
+                && would_prune_an_unconfirmed_block(history, height, call))
 }
 
 /// Whether a producer has never had its quorums, of peers and of witnesses, within reach for long enough
@@ -117,7 +120,9 @@ fn lacks_a_quorum(history: &History, call: &Call) -> bool {
         peers.filter(|&(id, _)| history.joined(call.producer, id, &window)).count() >= quorum
     });
     let asks = (call.producer, Quorum::Ask);
-    !(had_peers && windows.any(|window| has_quorum(history, asks, &window, |_| true)))
+    let had_witnesses = history.finality == Finality::Host
+        || windows.any(|window| has_quorum(history, asks, &window, |_| true));
+    !(had_peers && had_witnesses)
 }
 
 /// The times, from `since` on, in which nodes settle that may just have come within each other's reach.

@@ -1,10 +1,14 @@
-//! What a node says of itself. `up-to-date`: it says "ready" or 404 only if it has what was confirmed.
+//! What a node says of itself. `up-to-date`: it says "ready" or 404 only if it has what was confirmed,
+//! or where finality is the host's, what is [widely held](super::host_finality).
 //! `ready`: it does say "ready", or never saying so would keep the first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use rhizome_mesh::Finality;
+
 use super::history::{History, MILLISECOND, Node, SECOND, overlap};
+use super::host_finality::widely_held;
 use super::{catch_up, finding};
 use crate::plan::NodeId;
 use crate::record::{Answer, Fact};
@@ -41,8 +45,9 @@ pub(super) fn judge(history: &History) -> (Finding, Finding) {
             ready_us += if not_ready.is_none() { during.end - during.start } else { 0 };
         }
     }
-    let (nodes, confirmed) = (check.answers.len(), check.confirmed.len());
-    let summary = format!("{nodes} nodes, against {confirmed} confirmed blocks");
+    let (nodes, confirmed) =
+        (check.answers.len(), check.needed.chunk_by(|a, b| a.0 == b.0).count());
+    let summary = format!("{nodes} nodes, against {confirmed} {} blocks", check.standard());
     let share = format!("for {:.1} % of the time", 100.0 * ready_us as f64 / probed_us as f64);
     (
         finding(
@@ -62,6 +67,8 @@ struct Check<'a> {
     denials: BTreeMap<NodeId, Vec<(u64, Range<u64>)>>,
     /// When a client first had an honest producer's confirmation of each height.
     confirmed: BTreeMap<u64, u64>,
+    /// The heights that a ready node must have, each with a time during which that is so.
+    needed: Vec<(u64, Range<u64>)>,
     /// When each node reported each dispute.
     disputes: BTreeMap<(NodeId, u64), Vec<u64>>,
     producers: BTreeSet<NodeId>,
@@ -74,12 +81,27 @@ impl<'a> Check<'a> {
             answers: BTreeMap::new(),
             denials: BTreeMap::new(),
             confirmed: BTreeMap::new(),
+            needed: Vec::new(),
             disputes: BTreeMap::new(),
             producers: BTreeSet::new(),
         };
         for record in history.records.iter().filter(|record| record.at_us <= history.end) {
             check.add(record.at_us, &record.fact);
         }
+        check.needed = match history.finality {
+            Finality::Witnesses => {
+                check.confirmed.iter().map(|(&height, &at)| (height, at..u64::MAX)).collect()
+            }
+            Finality::Host => {
+                let heights = history.blocks.keys().copied();
+                let is_honest =
+                    |height: &u64| history.is_honest(history.blocks[height].first().producer);
+                let times = |height| {
+                    widely_held(history, height).into_iter().map(move |time| (height, time))
+                };
+                heights.filter(is_honest).flat_map(times).collect()
+            }
+        };
         check
     }
 
@@ -114,25 +136,31 @@ impl<'a> Check<'a> {
     fn false_ready(&self, id: NodeId, answers: &Answers) -> Option<String> {
         let Answers { during, not_ready: None, damaged } = answers else { return None };
         let back = last_return(&self.history.nodes[&id], during.start);
-        self.confirmed.iter().find_map(|(&height, &confirmed)| {
+        self.needed.iter().find_map(|&(height, Range { start: confirmed, end })| {
             // A node only gains blocks meanwhile, and its window only moves on. So the first moment decides.
             let at = during.start.max(if confirmed < back { back } else { confirmed + STALE_FOR });
             let lacks = self.lacks(id, height, at)
                 || (damaged.contains(&height) && self.history.retention.keeps(height, at));
-            (lacks && (at == during.start || at < during.end))
-                .then(|| format!("was ready without {}", self.describe(height, at, back)))
+            (lacks && at < end && (at == during.start || at < during.end)).then(|| {
+                format!("was ready without {}", self.describe((height, confirmed), at, back))
+            })
         })
     }
 
     /// A node can take its time over a request, so a 404 has no allowance.
     fn false_denial(&self, id: NodeId, height: u64, call: &Range<u64>) -> Option<String> {
         let back = last_return(&self.history.nodes[&id], call.start);
-        if self.confirmed.get(&height).is_some_and(|&confirmed| confirmed < call.start) {
-            return Some(format!("answered 404 for {}", self.describe(height, call.start, back)));
+        if let Some(&confirmed) = self.confirmed.get(&height).filter(|&&at| at < call.start) {
+            let block = self.describe((height, confirmed), call.start, back);
+            return Some(format!("answered 404 for {block}"));
         }
         let mut missed = self.confirmed.iter().filter(|&(_, &confirmed)| confirmed < back);
-        let (&missed, _) = missed.find(|&(&missed, _)| self.lacks(id, missed, call.end))?;
-        Some(format!("answered 404 before it had {}", self.describe(missed, call.end, back)))
+        let (&missed, &confirmed) =
+            missed.find(|&(&missed, _)| self.lacks(id, missed, call.end))?;
+        Some(format!(
+            "answered 404 before it had {}",
+            self.describe((missed, confirmed), call.end, back)
+        ))
     }
 
     /// Whether a height is in the window, and the node's disk has no delivery, gap or dispute for it.
@@ -144,10 +172,18 @@ impl<'a> Check<'a> {
         self.history.retention.keeps(height, at) && !events.any(|seen| (disk..=at).contains(&seen))
     }
 
-    fn describe(&self, height: u64, at: u64, back: u64) -> String {
-        let since = if self.confirmed[&height] < back { ", before its return" } else { "" };
-        let [at, confirmed] = [at, self.confirmed[&height]].map(|time| self.history.when(time));
-        format!("block {height} at {at}, confirmed at {confirmed}{since}")
+    fn describe(&self, (height, confirmed): (u64, u64), at: u64, back: u64) -> String {
+        let since = if confirmed < back { ", before its return" } else { "" };
+        let [at, confirmed] = [at, confirmed].map(|time| self.history.when(time));
+        format!("block {height} at {at}, {} at {confirmed}{since}", self.standard())
+    }
+
+    /// What makes a block one that a ready node must have.
+    fn standard(&self) -> &str {
+        match self.history.finality {
+            Finality::Witnesses => "confirmed",
+            Finality::Host => "widely held",
+        }
     }
 
     /// The first time that a node was not ready and had to be.

@@ -9,7 +9,7 @@ use super::owed::meetings;
 use crate::plan::NodeId;
 
 /// More members with stake than this draw so many seats, by keys that the records do not show.
-const SEATS: usize = 64;
+pub(super) const SEATS: usize = 64;
 /// A quorum of the seats is 43, so it can spare these.
 const SPARE_SEATS: usize = 21;
 /// If this share of the stake is missing, about one draw in a million has no quorum.

@@ -96,6 +96,7 @@ impl<'a> Devnet<'a> {
         layout.max_block_size = layout.max_block_size.max(plan.max_block_size());
         layout.schedule = plan.schedule();
         layout.positions = Some(plan.positions());
+        layout.finality = plan.finality;
         layout.horizon = plan.position.horizon;
         layout.clock = plan.position.clock(&plan.blocks, UNIX_EPOCH.elapsed().unwrap_or_default());
         for ((node, planned), addresses) in layout.nodes.iter_mut().zip(&plan.nodes).zip(&addresses)
@@ -228,7 +229,7 @@ impl<'a> Devnet<'a> {
                 self.plan.blocks.iter().copied().filter(|block| block.producer == node).collect();
             if !blocks.is_empty() {
                 recorder.publish(
-                    api.clone().with_build(self.plan.build),
+                    api.clone().with_build(self.plan.build).with_finality(self.plan.finality),
                     blocks,
                     self.plan.seed,
                     self.start,

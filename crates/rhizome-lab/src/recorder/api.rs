@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use rhizome_mesh::PublicKey;
+use rhizome_mesh::{Finality, PublicKey};
 use rhizome_node::{TokenFile, TokenHint};
 use rhizome_trace::Trace;
 use serde::Deserialize;
@@ -35,6 +35,7 @@ pub struct Api {
     named_token: Arc<OnceLock<TokenFile>>,
     /// The time over which each block is streamed, unless blocks are put whole.
     build: Option<Duration>,
+    finality: Finality,
 }
 
 /// One event of the stream of deliveries.
@@ -77,12 +78,18 @@ impl Api {
             own_token: None,
             named_token: Arc::default(),
             build: None,
+            finality: Finality::Witnesses,
         }
     }
 
     /// Says where the node keeps the token that it has made. Otherwise the first upload is sent twice, to find out.
     pub fn with_own_token(self, file: TokenFile) -> Self {
         Self { own_token: Some(file), ..self }
+    }
+
+    /// Says which answer to a `PUT` accepts a block.
+    pub fn with_finality(self, finality: Finality) -> Self {
+        Self { finality, ..self }
     }
 
     /// Streams each block over this time, if there is one.
@@ -109,6 +116,9 @@ impl Api {
         };
         match response {
             Ok(mut response) => match response.status().as_u16() {
+                202 if self.finality == Finality::Host => (Outcome::Accepted, None),
+                410 if self.finality == Finality::Host => (Outcome::Refused, None),
+                200 | 201 if self.finality == Finality::Host => (Outcome::Unknown, None),
                 200 | 201 => (Outcome::Accepted, None),
                 // The block may be signed, and no further try could have it confirmed.
                 202 | 410 => (Outcome::Unknown, None),
@@ -134,7 +144,7 @@ impl Api {
         }
     }
 
-    /// Lets a producer that has lost its disk sign again. Each height always gets the same bytes, so none need be barred.
+    /// Lets a producer that has lost its disk, or has started under the host's finality, sign again. Each height always gets the same bytes, so none need be barred.
     fn give_word(&self) {
         self.put("/v1/highest-signed", PATIENCE, |request| request.send(&br#"{"height": 0}"#[..]))
             .ok();

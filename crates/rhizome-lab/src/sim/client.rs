@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use rhizome_link::Time;
-use rhizome_node::sans_io::Part;
+use rhizome_node::sans_io::{Confirmation, Part};
 use rhizome_node::{PublishError, RETRY_AFTER};
 
 use super::consensus::Consensus;
@@ -113,10 +113,12 @@ impl Client {
     }
 
     /// The wait for copies is over.
-    pub fn answered(&mut self, now: Time, height: u64, result: Result<(), PublishError>) {
+    pub fn answered(&mut self, now: Time, ended: Confirmation) {
+        let height = ended.height.0;
         if let Some(call) = self.confirming.remove(&height) {
             self.not_before = self.not_before.max(now);
-            match result {
+            match ended.result() {
+                Ok(()) if ended.is_left_to_host => self.end(call, Outcome::Accepted, false),
                 Ok(()) => {
                     let node = call.block.producer;
                     self.records.push(record(now, Fact::Confirmed { node, height }));

@@ -9,6 +9,7 @@
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
+use rhizome_mesh::Finality;
 
 use crate::network::{Change, FlowKind};
 use crate::plan::Disk;
@@ -81,6 +82,10 @@ pub enum Edition {
     /// position comes from a consensus that stands still in a minority, restarts at 0, and may be absent.
     #[value(name = "6")]
     Sixth,
+    /// Finality is the host's. Otherwise as the sixth, or at times the second or the fourth, and with islands of nodes that
+    /// have all lost their disks.
+    #[value(name = "7")]
+    Seventh,
 }
 
 #[derive(Clone, Copy)]
@@ -111,6 +116,7 @@ pub fn fault_mix(edition: Edition, seed: u64) -> Scenario {
         Edition::Fourth => draw(&[0.0, 0.0, 0.05, 0.3]).fourth_edition(base),
         Edition::Fifth => draw(&[0.0, 0.0, 0.05, 0.3]).fifth_edition(base),
         Edition::Sixth => draw(&[0.0, 0.0, 0.05, 0.3]).sixth_edition(base),
+        Edition::Seventh => draw(&[0.0, 0.0, 0.05, 0.3]).seventh_edition(base),
     }
 }
 
@@ -203,7 +209,7 @@ impl Draw {
         }
     }
 
-    fn fourth_edition(mut self, base: Scenario) -> Scenario {
+    fn fourth_edition(&mut self, base: Scenario) -> Scenario {
         let base = self.second_edition(base);
         let producers = self.rng.random_range(3..=base.nodes);
         let mut others: Vec<usize> = (1..producers).collect();
@@ -242,7 +248,7 @@ impl Draw {
         Scenario { groups: hostile.iter().map(group).collect(), ..base }
     }
 
-    fn sixth_edition(mut self, base: Scenario) -> Scenario {
+    fn sixth_edition(&mut self, base: Scenario) -> Scenario {
         let nodes = self.nodes(12);
         let producers = self.pick(&[1, 1, 2, 3, 4, 5, nodes]);
         let blocks = self.rng.random_range(8..=40);
@@ -274,6 +280,35 @@ impl Draw {
             position_told: selection(&told),
             ..base
         }
+    }
+
+    fn seventh_edition(&mut self, base: Scenario) -> Scenario {
+        let mut mix = match self.rng.random_range(0..6) {
+            0 => self.second_edition(base),
+            1 => self.fourth_edition(base),
+            _ => self.sixth_edition(base),
+        };
+        if self.rng.random_bool(0.4) {
+            mix.faults.extend(self.island(mix.blocks).into_iter().flatten());
+        }
+        let position = mix.position.filter(|&source| source != Source::None);
+        Scenario { finality: Finality::Host, position, position_told: "all".into(), ..mix }
+    }
+
+    /// Up to two thirds of the nodes come back with empty disks, and reach only each other for a while.
+    fn island(&mut self, blocks: usize) -> Option<[Fault; 2]> {
+        let at_s = self.rng.random_range(BLOCK_INTERVAL_S..blocks as f64 * BLOCK_INTERVAL_S);
+        let (down_s, cut_s) = (0.5, self.pick(&[6.0, 15.0]));
+        let mut nodes = Vec::from_iter(0..self.away.len());
+        nodes.shuffle(&mut self.rng);
+        nodes.truncate(self.rng.random_range(2..=nodes.len() * 2 / 3));
+        reserve(&mut self.cuts, (at_s, at_s + cut_s)).then_some(())?;
+        nodes.retain(|&node| reserve(&mut self.away[node], (at_s, at_s + down_s)));
+        let nodes = (!nodes.is_empty()).then(|| selection(&nodes))?;
+        let cut = FaultKind::Partition { sides: vec![nodes.clone(), "all".into()], one_way: false };
+        let wipe = FaultKind::Kill(Outage { nodes, disk: Disk::Empty, ..Outage::default() });
+        let fault = |(kind, for_s)| Fault { at_s: Some(at_s), for_s: Some(for_s), kind };
+        Some([(wipe, down_s), (cut, cut_s)].map(fault))
     }
 
     /// Often none, or else one hostile relay or up to a third of the producers. Trusted producers are honest.

@@ -120,6 +120,9 @@ fn start_recorder(
         max_block_size: roster.max_block_size() as u64,
         bound_ms: None,
     });
+    if roster.finality() == rhizome_node::Finality::Host {
+        recorder.note(Fact::HostFinality);
+    }
     if let Some(loss) = args.loss {
         recorder.note(Fact::Links { loss, burst_ms: 0.0 });
     }
@@ -131,7 +134,7 @@ fn start_recorder(
     for config in configs {
         let id = roster.find(&config.identity.key()).context("the nodes are not of one network")?;
         let (node, api) = (id.0, Api::new(config.api.address, config.api.token.clone()));
-        let api = api.with_own_token(config.api.own_token.clone());
+        let api = api.with_own_token(config.api.own_token.clone()).with_finality(roster.finality());
         let (city, continent) =
             (roster.member(id).address.host().unwrap_or_default(), args.continent.clone());
         recorder.note(Fact::Node { node, city, continent, role: Role::Honest });
