@@ -51,6 +51,11 @@ pub fn height(round: Round) -> u64 {
     round.epoch().get() << 40 | round.view().get()
 }
 
+/// The epoch of such a height.
+pub fn epoch_of(height: u64) -> u64 {
+    height >> 40
+}
+
 /// One validator's end of the mesh. Clones share it.
 #[derive(Clone)]
 pub struct BlockRelay {
@@ -102,6 +107,9 @@ impl BlockRelay {
     /// Give the configuration an [archive](rhizome_transport::Archive), or a validator that has been away
     /// for longer than the window cannot catch up. Start the engine once the relay is
     /// [ready](Self::ready), since a proposal is signed even if there is no neighbour to take it.
+    ///
+    /// Simplex has its own certificates, so the roster should have [`Finality::Host`](rhizome_transport::Finality::Host).
+    /// The validator then proposes only above the height that it gives [`Transport::set_highest_signed`] after each start.
     pub fn start(mut config: TransportConfig) -> Result<(Self, Events), StartError> {
         let views = Arc::new(Mutex::new(Views::default()));
         let judged = Arc::clone(&views);
@@ -117,6 +125,11 @@ impl BlockRelay {
             tokio::time::sleep(RETRY_EVERY).await;
         }
         Ok(())
+    }
+
+    /// The height of the highest view that an engine has entered since the start, or 0.
+    pub fn entered(&self) -> u64 {
+        self.views.lock().current
     }
 
     /// The transport underneath.
@@ -159,7 +172,7 @@ impl BlockRelay {
     }
 
     /// Tries until the view is over. The engine may propose a second block for a round after a crash,
-    /// and promises that its votes name only one.
+    /// and promises that its votes name only one. Under the host's finality the transport refuses such a block.
     async fn publish(self, height: u64, block: Bytes) {
         while self.views.lock().current <= height + 1 {
             match self.transport.publish_rival(height, Bytes::new(), block.clone()).await {
@@ -167,7 +180,9 @@ impl BlockRelay {
                     self.views.lock().proposals.insert(height, name.hash);
                     return;
                 }
-                Err(PublishError::Busy) => tokio::time::sleep(RETRY_EVERY).await,
+                Err(PublishError::Busy | PublishError::NotReady(_)) => {
+                    tokio::time::sleep(RETRY_EVERY).await
+                }
                 Err(error) => return warn!(height, %error, "cannot send a proposal"),
             }
         }

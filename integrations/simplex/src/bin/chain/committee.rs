@@ -15,7 +15,7 @@ use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_utils::{N3f1, NZU32, ordered::Set};
 use rand::SeedableRng;
 use rhizome_messages::LinkKey;
-use rhizome_transport::{Identity, Member, Pin, Roster, Schedule};
+use rhizome_transport::{Finality, Identity, Member, Pin, Positions, Roster, Schedule};
 
 pub type Scheme = vrf::Scheme<PublicKey, MinSig>;
 
@@ -107,7 +107,8 @@ impl Nodes {
         for (seat, fault) in Roster::sift(&mut entries, mtu, last, seed) {
             tracing::warn!(seat, %fault, "a validator's entry is bad, or clashes with another");
         }
-        Ok(Roster::new(NAMESPACE, mtu, 16 << 20, Schedule::Any, entries)?)
+        let roster = Roster::new(NAMESPACE, mtu, 16 << 20, Schedule::Any, entries)?;
+        Ok(roster.with_positions(Positions::Given).with_finality(Finality::Host))
     }
 
     /// Two nodes pin each other unless both are validators, who find each other by the roster. Among many,

@@ -6,6 +6,7 @@ mod app;
 mod attacks;
 mod committee;
 mod network;
+mod past;
 mod roll_call;
 mod store;
 mod sync;

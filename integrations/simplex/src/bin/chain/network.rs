@@ -29,7 +29,8 @@ pub struct Log {
 pub struct Network {
     program: PathBuf,
     options: Vec<String>,
-    addresses: Vec<SocketAddr>,
+    /// For each validator, where it finds all.
+    pub addresses: Vec<Vec<SocketAddr>>,
     /// Each ends when its standard input is dropped.
     processes: Vec<Option<Child>>,
     logs: Arc<Mutex<Vec<Log>>>,
@@ -41,7 +42,7 @@ impl Network {
         Ok(Self {
             program,
             options,
-            addresses: (0..validators).map(|_| free_address()).collect(),
+            addresses: vec![(0..validators).map(|_| free_address()).collect(); validators],
             processes: (0..validators).map(|_| None).collect(),
             logs: Arc::new(Mutex::new(vec![Log::default(); validators])),
             dir: tempfile::tempdir()?,
@@ -49,7 +50,7 @@ impl Network {
     }
 
     pub fn start(&mut self, index: usize, options: &[&str]) -> Result<()> {
-        let addresses: Vec<_> = self.addresses.iter().map(SocketAddr::to_string).collect();
+        let addresses: Vec<_> = self.addresses[index].iter().map(SocketAddr::to_string).collect();
         let mut child = Command::new(&self.program)
             .args(["validator", "--me", &index.to_string(), "--addresses", &addresses.join(",")])
             .arg("--dir")

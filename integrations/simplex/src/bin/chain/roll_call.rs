@@ -38,6 +38,16 @@ impl RollCall {
         }
     }
 
+    /// Whether an earlier process may have got as far as an epoch. It may have known of one more than the majority.
+    pub fn may_have_reached(&self, epoch: u64) -> bool {
+        self.heard
+            .lock()
+            .values()
+            .map(|&(first, _)| first + 1)
+            .max()
+            .is_none_or(|last| epoch <= last)
+    }
+
     pub async fn await_majority(&self) {
         if !self.caught_up.initialized() {
             println!(

@@ -10,18 +10,19 @@ use commonware_consensus::{Epochable, Viewable};
 use commonware_p2p::{CheckedSender, LimitedSender, Receiver, Recipients, Sender};
 use commonware_parallel::Sequential;
 use rand::seq::IndexedRandom;
-use rhizome_simplex::{VoteReceiver, VoteSender};
+use rhizome_simplex::{BlockRelay, VoteReceiver, VoteSender};
 use tokio::task::JoinSet;
 
 use crate::app::{App, Certificate};
 use crate::committee::Scheme;
+use crate::past::Past;
 use crate::roll_call::{Place, RollCall};
 use crate::store::Store;
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 /// Blocks are fetched as their certificates come, several at once, or a follower would fall behind.
 const MAX_FETCHES: usize = 4;
-/// Precedes the asker's epoch and the last view that it knows to be final.
+/// Precedes the asker's epoch, the last view that it knows to be final, and the height of the view that it is in.
 const QUESTION: u8 = 0;
 /// Precedes a certificate of that epoch for a later view.
 const ANSWER: u8 = 1;
@@ -30,8 +31,8 @@ const ANSWER: u8 = 1;
 pub async fn run(
     app: &App,
     scheme: &Scheme,
-    store: &Store,
-    roll_call: &RollCall,
+    (store, relay): (&Store, &BlockRelay),
+    (roll_call, past): (&RollCall, &Past),
     (sender, receiver): &mut (VoteSender, VoteReceiver),
 ) -> Result<()> {
     let known_view = || app.finalised().map_or(0, |newest| newest.view().get());
@@ -52,6 +53,7 @@ pub async fn run(
                     let mut question = vec![QUESTION];
                     question.put_u64(app.epoch());
                     question.put_u64(known_view());
+                    question.put_u64(relay.entered());
                     sender.send(Recipients::One(peer.clone()), question, false);
                 }
             }
@@ -61,6 +63,7 @@ pub async fn run(
                     && let Some(theirs) = place_in(question)
                 {
                     roll_call.record(&peer, theirs, (app.epoch(), known_view()));
+                    past.record(&peer, question.last_chunk().map_or(0, |last| u64::from_be_bytes(*last)));
                 }
                 match message.as_ref() {
                     [QUESTION, question @ ..] if let Some(certificate) = answer(question) => {

@@ -12,7 +12,7 @@ use clap::ValueEnum;
 use commonware_codec::DecodeExt;
 use commonware_consensus::simplex::elector::{self, Random, RandomVersion, RoundRobin};
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipPolicy};
-use commonware_consensus::types::{Epoch, ViewDelta};
+use commonware_consensus::types::{Epoch, Round, View, ViewDelta};
 use commonware_cryptography::blake3::Digest;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::{ChaCha20Poly1305, Signer};
@@ -24,11 +24,12 @@ use commonware_stream::{cups, sake};
 use commonware_utils::{Faults, N3f1, NZDuration, NZU16, NZU32, NZUsize};
 use rhizome_messages::{Messenger, Peer};
 use rhizome_simplex::{BlockRelay, Votes};
-use rhizome_transport::{Event, Events, Transport, TransportConfig};
+use rhizome_transport::{Event, Events, Header, Transport, TransportConfig};
 
 use crate::app::{App, Carrier, Certificate, Setup};
 use crate::attacks::Attacker;
 use crate::committee::{Committee, NAMESPACE, Nodes, Scheme, identity};
+use crate::past::Past;
 use crate::roll_call::RollCall;
 use crate::store::{Progress, Store};
 use crate::sync;
@@ -93,6 +94,9 @@ pub struct Args {
     /// For comparison: send blocks over it too, and do not start Rhizome.
     #[arg(long)]
     without_rhizome: bool,
+    /// Print the height, the signer and the hash of each block that Rhizome delivers, final or not.
+    #[arg(long)]
+    print_deliveries: bool,
     /// Misbehave.
     #[arg(long)]
     attack: Option<Attack>,
@@ -172,7 +176,7 @@ impl Node {
                         .context("cannot read the last certificate")?,
                 );
             }
-            let mut engine = None;
+            let (mut engine, past) = (None, Past::new(epoch, nodes.participants(committee)));
             let vote = async {
                 if committee.contains(nodes.me) {
                     let mut channels = [0, 1, 2]
@@ -181,13 +185,25 @@ impl Node {
                     if epoch == first_epoch {
                         await_quorum(&relay, &mut channels[0].0, committee).await?;
                     }
+                    // A later call may lower the height. Until then the whole epoch is barred, if it may have begun.
+                    let may_have_signed = roll_call.may_have_reached(epoch);
+                    let barred = Epoch::new(epoch + u64::from(may_have_signed));
+                    let transport = relay.transport();
+                    transport.set_highest_signed(rhizome_simplex::height(Round::new(
+                        barred,
+                        View::zero(),
+                    )));
                     engine = Some(self.start_on_relay(&app, &relay, votes.clone(), channels)?);
+                    if may_have_signed {
+                        let highest = past.highest_signed().await;
+                        transport.set_highest_signed(highest.max(first_view(&relay, epoch).await));
+                    }
                 }
                 future::pending::<Result<()>>().await
             };
             progress = tokio::select! {
                 next = app.execute() => next?,
-                failed = sync::run(&app, &scheme, store, &roll_call, &mut sync_channel) => return failed,
+                failed = sync::run(&app, &scheme, (store, &relay), (&roll_call, &past), &mut sync_channel) => return failed,
                 failed = vote => return failed,
             };
             engine.inspect(Handle::abort);
@@ -229,6 +245,8 @@ impl Node {
 
         if !args.without_rhizome {
             let (relay, setup) = self.start_relay(progress.committee)?;
+            // A comparison restarts no validator.
+            relay.transport().set_highest_signed(0);
             await_quorum(&relay, &mut channels[0].0, progress.committee).await?;
             let app = App::new(setup, progress);
             self.start_on_relay(&app, &relay, oracle, channels)?;
@@ -275,11 +293,13 @@ impl Node {
         let mut config = transport_config(&self.args, committee, false)?;
         config.archive = Some(self.store.clone());
         let (relay, events) = BlockRelay::start(config)?;
-        tokio::spawn(print_disputes(events));
+        let printed = if self.args.print_deliveries { self.args.addresses.len() } else { 0 };
+        tokio::spawn(print_events(events, (0..printed).map(|node| identity(node).key()).collect()));
         let transport = relay.transport().clone();
         let attacker = match self.args.attack {
             Some(Attack::Twin) => {
                 let (twin, _) = Transport::start(transport_config(&self.args, committee, true)?)?;
+                twin.set_highest_signed(0);
                 Some(Attacker::Twin(transport, twin))
             }
             Some(Attack::Decoy) => Some(Attacker::Decoy(transport)),
@@ -363,6 +383,14 @@ async fn await_quorum(
     Ok(())
 }
 
+/// Waits until the engine has entered a view of an epoch, and gives its height. The journal may have a proposal for that.
+async fn first_view(relay: &BlockRelay, epoch: u64) -> u64 {
+    while relay.entered() <= rhizome_simplex::height(Round::new(Epoch::new(epoch), View::zero())) {
+        tokio::time::sleep(DIAL_EVERY).await;
+    }
+    relay.entered()
+}
+
 /// Waits until a channel reaches so many others.
 async fn await_peers(sender: &mut impl Sender, peers: usize) {
     while sender.check(Recipients::All).map_or(0, |all| all.recipients().len()) < peers {
@@ -389,10 +417,20 @@ fn transport_config(args: &Args, committee: Committee, is_twin: bool) -> Result<
     Ok(config)
 }
 
-async fn print_disputes(mut events: Events) {
+/// Prints the disputes, and the deliveries of these `signers`' blocks.
+async fn print_events(mut events: Events, signers: Vec<rhizome_transport::PublicKey>) {
     while let Some(event) = events.next().await {
-        if let Event::Disputed { height, hashes: [taken, _] } = event {
-            println!("disputed {height}: took {taken:.16}");
+        match event {
+            Event::Disputed { height, hashes: [taken, _] } => {
+                println!("disputed {height}: took {taken:.16}");
+            }
+            Event::Delivered(block) => {
+                let Header { height, producer, hash, .. } = block.header.fields();
+                if let Some(signer) = signers.iter().position(|key| key == producer) {
+                    println!("delivered {height} {signer} {hash}");
+                }
+            }
+            _ => {}
         }
     }
 }
