@@ -119,6 +119,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Receipts](receipts.md) | partly superseded | [epochs](epochs.md) |
 | [Epochs](epochs.md) | partly superseded | [what a witness holds](custody.md) |
 | [What a witness holds](custody.md) | current | |
+| [Finality that is the host's](host-finality.md) | current | |
 | [The `genesis` line](genesis-line.md) | current | |
 | [Unconfirmed blocks](unconfirmed-blocks.md) | current | |
 | [Lookouts](lookouts.md) | history | [idling](idling.md) |

@@ -1,0 +1,44 @@
+# Finality that is the host's
+
+## The problem
+
+A trial as a chain of independent operators halted a healthy consensus through Rhizome's own quorum. With 22 seat holders of 120 equal members stopped, 82 % of the stake was up. `PUT` gave 503, evicting them cured nothing, and a restarted leader signed nothing.
+Replacing 4 of 12 validators at once did the same. A chain that has certificates needs none of what the witnesses give, except three things: a guard against signing twice after a lost disk, a meaning for "ready", and a way to tell a new network from an island of empty disks.
+
+## Where the witnesses are left out
+
+| Option | Why not, or why |
+|---|---|
+| `publish_copies = 0` for all | It already turns receipts off, by a flag that a dozen rules test. Epochs go on beneath it, so the trial's second rotation left all nodes unready. |
+| A second node type | A running network could not change, and the simulator would need both. |
+| **A dormant confirmer** | Chosen. `Chain` passes each call to the old code, now `Confirmer`, or gives it none at all. The roster wishes for no witnesses, so the epochs are inactive too. No rule of receipts, recall, starts or handovers knows of the mode. |
+
+To the others a dormant node is a witness that is down, and it keeps its epoch's record. So a reload changes the mode both ways, and the way back is that of a restart. Dropping the record was the first idea. It would have made one node's mistaken reload cost a refounding.
+The way back needs a `genesis` line, because any number of members may have joined without a record, and would otherwise found a second epoch. The last roster's outline marks the mode in a number that was 0 or 1, so the disk format stays.
+
+## Ready
+
+The polls stay as they are, with another panel: all stakeholders, or 64 seats by a lot that each process draws in secret. So judges, cancels, pins and stale positions behave as before.
+This is stricter than "every block up to the position": a host that says 0 after a start would otherwise be ready with nothing.
+
+| Seats | No majority with a quarter down | With a third down |
+|--:|--:|--:|
+| 32 | 1 in 500 | 1 in 26 |
+| **64** | 1 in 69,000 | 1 in 230 |
+
+These are calculated. The lot is not drawn again when it fails to answer, since a minority would then try until it passed. The secret lot that vouchers replaced asked for five eighths, against even splits. That leaves a node in five unready with a third down, so this one asks for a majority, and an even split among over 64 members is a stated limit.
+A node polls its 64 every 2 s, as it did before vouchers. Nobody is polled more than its stake's share.
+
+A majority alone lets 7 wiped nodes of 12 be ready with nothing. Asking that voters have caught up does not help, since a new network could then never begin. So members that have never had a block count only if all answer, or if they are a quorum and the host's position allows that the chain is new.
+A clock and a transport must always allow that: slots pass without blocks, and transports are all empty after a common restart.
+
+## Signing
+
+The rule lives in the transport, so that `Transport` has it too. The host's word is not saved, since every start needs a new one. A producer that the witnesses have cleared since its start keeps that across the change of mode.
+The word does not hold back "ready", as `outdated` never did: a host may need the chain's blocks in order to know what to say.
+
+The simplex example takes its word from the others: one more than the highest view of validators that meet every quorum. Its last final view would not do, since nullified views lie above that. Only a running engine reports its view, because all may have restarted at once.
+
+## What stays
+
+A sole producer's skips are still no gaps, on the word of most of the sample. Calling each a gap was simpler, but breaks the watermark's promise for no gain in truth.
