@@ -146,6 +146,12 @@ fn mistakes_are_refused_and_named() {
         ("machines.nodes = 0", "machines.nodes is 0"),
         ("machines.cores = 0", "machines.cores is 0"),
         ("machines.datagram_us = -1", "machines.datagram_us is -1"),
+        ("machines.stolen = [1]", "machines.stolen is 1"),
+        (
+            "machines = { nodes = 64, stolen = [0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1] }",
+            "machines.stolen is 7",
+        ),
+        ("machines.stolen_ms = [20, 10]", "machines.stolen_ms is 10"),
         ("machines.speeds = [0, 1]", "machines.speeds is 0"),
         ("machines.speeds = [0.9, 0.5]", "machines.speeds is 0.5"),
         ("producers = 40\nmachines.nodes = 3", "every node is a producer"),

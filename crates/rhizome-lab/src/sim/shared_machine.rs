@@ -8,6 +8,7 @@ use std::time::Duration;
 use rhizome_link::Time;
 
 use super::LabBackend;
+use super::core::Core;
 use super::engine::{Actor, Post};
 use super::host::Host;
 use super::port::{Buffers, Burst};
@@ -16,22 +17,20 @@ use crate::plan::MachinePlan;
 pub(super) struct SharedMachine<'a, B: LabBackend> {
     pub hosts: Vec<Host<'a, B>>,
     plan: &'a MachinePlan,
-    /// When each core will have done all that is queued for it.
-    free_at: Vec<Time>,
+    cores: Vec<Core<'a>>,
 }
 
 impl<'a, B: LabBackend> SharedMachine<'a, B> {
-    pub fn new(plan: &'a MachinePlan, hosts: Vec<Host<'a, B>>) -> Self {
-        Self { hosts, plan, free_at: vec![Time::ZERO; plan.cores] }
+    pub fn new(plan: &'a MachinePlan, hosts: Vec<Host<'a, B>>, seed: u64) -> Self {
+        let seed = |core| seed ^ (u64::from(plan.nodes[0]) << 40) ^ ((core as u64) << 32);
+        let cores = (0..plan.cores).map(|core| Core::new(plan, seed(core))).collect();
+        Self { hosts, plan, cores }
     }
 
     /// Queues work on the core that is free first, and returns when it will be done.
     fn queue(&mut self, now: Time, work: Duration) -> Time {
-        let Some(core) = self.free_at.iter_mut().min().filter(|_| !work.is_zero()) else {
-            return now;
-        };
-        *core = now.max(*core) + work.div_f64(self.plan.speed);
-        *core
+        let core = self.cores.iter_mut().min_by_key(|core| core.free_at);
+        core.filter(|_| !work.is_zero()).map_or(now, |core| core.queue(now, work))
     }
 }
 

@@ -84,7 +84,7 @@ pub(super) fn engine<'a, B: LabBackend>(
         });
         machine.nodes.iter().for_each(|&node| actors[node as usize] = Some(stations.len()));
         let hosts = machine.nodes.iter().map(|&node| Host::new(world, node)).collect();
-        stations.push(Station::Shared(SharedMachine::new(machine, hosts)));
+        stations.push(Station::Shared(SharedMachine::new(machine, hosts, plan.seed)));
         places.push(place);
     }
     for (actor, address) in actors.iter_mut().zip(0..).filter(|(actor, _)| actor.is_none()) {

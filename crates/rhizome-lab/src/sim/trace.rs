@@ -68,7 +68,7 @@ pub fn write_csv(rows: &[Row], plan: &Plan, mut out: impl Write) -> io::Result<(
     writeln!(
         out,
         "node,city,continent,hostile,height,latency_ms,sent_bytes,received_bytes,uplink_drops,\
-         downlink_drops,cpu_ms"
+         downlink_drops,cpu_ms,machine_speed"
     )?;
     let ms = |time: Duration| format!("{:.3}", time.as_secs_f64() * 1e3);
     for &Row { node, height, latency, used } in rows {
@@ -77,10 +77,12 @@ pub fn write_csv(rows: &[Row], plan: &Plan, mut out: impl Write) -> io::Result<(
             if let Role::Hostile { kind, .. } = &plan.node(node).role { kind } else { "" };
         let (latency, cpu) = (latency.map(ms).unwrap_or_default(), ms(used.cpu));
         let Meter { sent_bytes, received_bytes, uplink_drops, downlink_drops, .. } = used;
+        let machine = plan.machines.iter().find(|machine| machine.nodes.contains(&node));
+        let speed = machine.map_or(1.0, |machine| machine.speed * (1.0 - machine.stolen));
         writeln!(
             out,
             "{node},{},{},{hostile},{height},{latency},{sent_bytes},{received_bytes},\
-             {uplink_drops},{downlink_drops},{cpu}",
+             {uplink_drops},{downlink_drops},{cpu},{speed:.3}",
             city.name, city.continent
         )?;
     }
