@@ -71,6 +71,7 @@ pub(super) fn deliveries(history: &History) -> Vec<Owed> {
                 call.producer != id
                     && history.is_honest(call.producer)
                     && history.joined(call.producer, id, &window)
+                    && !has_missed(history, id, height, call)
             };
             let Some(&call) = calls.iter().copied().find(is_owed) else { continue };
             let delivered = node.delivered(height, node.disk_since(call.at));
@@ -89,6 +90,20 @@ pub(super) fn deliveries(history: &History) -> Vec<Owed> {
         }
     }
     owed
+}
+
+/// Whether a call only repeats, for want of a confirmation, a publish that got out while a node was away. That node
+/// is owed the block under `catch-up`. If no other node has had the block, the repeat is what publishes it.
+fn has_missed(history: &History, id: NodeId, height: u64, call: &Call) -> bool {
+    let others = history.honest().filter(|&(other, _)| other != call.producer);
+    let got_out = others.filter_map(|(_, node)| node.delivered(height, 0)).min();
+    got_out.filter(|&at| at < call.at).is_some_and(|at| {
+        let mut published = history.blocks[&height].signed().filter(|earlier| earlier.at <= at);
+        let was_away = |earlier: &Call| {
+            !history.joined(earlier.producer, id, &(earlier.at..at.max(earlier.at + DEADLINE)))
+        };
+        published.next_back().is_some_and(was_away)
+    })
 }
 
 /// Whether the run ended before a call had its answer, and before its deadline.

@@ -181,6 +181,39 @@ fn an_unconfirmed_block_may_be_refused_again_only_once_the_watermark_has_passed_
 }
 
 #[test]
+fn a_call_that_is_repeated_after_a_heal_starts_the_clock_only_if_the_block_had_not_got_out() {
+    let (cut, healed) = (published(3) - 0.5, published(3) + 20.0);
+    let run = |away: &[u32], came: Option<f64>| {
+        let sides = vec![away.to_vec(), (0..5).filter(|node| !away.contains(node)).collect()];
+        let call =
+            |outcome| Fact::Published { node: 0, height: 3, size: SIZE, hash: hash(3), outcome };
+        let mut run = Run::new(5, 3).omit(|node, height| height == 3 && away.contains(&node));
+        run.records.retain(|record| !matches!(record.fact, Fact::Published { height: 3, .. }));
+        for &node in away {
+            run = came.into_iter().fold(run, |run, after| run.deliver(node, 3, 3, healed + after));
+        }
+        run.add(cut, Fact::Partitioned { sides, one_way: false })
+            .add(published(3), call(Outcome::Unknown))
+            .add(healed, Fact::Healed)
+            .add(healed + 5.0, call(Outcome::Accepted))
+    };
+    run(&[2, 3, 4], Some(12.0)).holds("on-time");
+    run(&[2, 3, 4], None).breaks("catch-up", "still lacked 1 blocks");
+    run(&[1, 2, 3, 4], Some(6.0)).holds("on-time");
+    run(&[1, 2, 3, 4], Some(12.0)).breaks("on-time", "7000 ms");
+
+    let call = Fact::Published {
+        node: 0,
+        height: 3,
+        size: SIZE,
+        hash: hash(3),
+        outcome: Outcome::Accepted,
+    };
+    let connected = Run::new(5, 3).delay(12.0, |node, height| (node, height) == (2, 3));
+    connected.add(published(3) + 11.0, call).breaks("on-time", "12000 ms");
+}
+
+#[test]
 fn a_turn_may_be_refused_only_once_other_producers_are_half_a_window_beyond_it() {
     let run = |producer, after_block| {
         let (size, hash, outcome) = (SIZE, hash(1), Outcome::Refused);
