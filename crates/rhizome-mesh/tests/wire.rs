@@ -181,6 +181,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         large_subtrees: 0,
         stripe_time: 11_250,
         tree_delay: 240,
+        socket_lag: 0,
         stripes,
     };
     let heights = [(9, false), (8, true), (7, true), (2, true)]
@@ -357,6 +358,17 @@ fn frames_are_as_the_document_says() {
         let line = format!("{name}:{};", hex::encode(bytes));
         assert!(document.contains(&line), "docs/protocol.md lacks\n{line}");
     }
+}
+
+#[test]
+fn an_adverts_lag_takes_a_byte_only_if_there_is_one() {
+    let (_, plain) = vectors().into_iter().find(|(name, _)| *name == "advert").unwrap();
+    let Ok(Frame::Adverts(mut adverts)) = Frame::parse(&plain) else { panic!("no adverts") };
+    adverts[0].socket_lag = 40;
+    let (_, mut lagging) = written([("advert", Frame::Adverts(adverts))]).remove(0);
+    assert_eq!(lagging, [&plain[..17], &[0x82, 40], &plain[18..]].concat());
+    lagging[18] = 0;
+    assert!(Frame::parse(&lagging).is_err());
 }
 
 #[test]

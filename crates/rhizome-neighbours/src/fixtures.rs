@@ -100,6 +100,7 @@ pub fn advert(entry: Advertised) -> Advert {
         large_subtrees: 0,
         stripe_time: 11_000,
         tree_delay: 240,
+        socket_lag: 0,
         stripes: [entry; STRIPES],
     }
 }

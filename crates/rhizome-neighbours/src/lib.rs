@@ -22,5 +22,6 @@ pub mod preview;
 pub mod score;
 mod socket_lag;
 pub mod status;
+mod strain;
 pub mod time;
 pub mod trees;

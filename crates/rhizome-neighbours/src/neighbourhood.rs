@@ -17,6 +17,7 @@ use crate::score::Scores;
 use crate::slot::{PerSlot, Slot};
 use crate::socket_lag::SocketLag;
 use crate::status::{PeerStatus, in_mbit};
+use crate::strain::Strain;
 use crate::time::in_ms;
 use crate::trees::Trees;
 use rhizome_congestion::Congestion;
@@ -39,6 +40,7 @@ pub struct Neighbourhood {
     pub scores: Scores,
     pub trees: Trees,
     pub socket: SocketLag,
+    pub strain: Strain,
     /// The flight recorder, which is only ever written.
     pub trace: Recorder,
 }
@@ -66,6 +68,7 @@ impl Neighbourhood {
             scores,
             trees,
             socket,
+            strain: Strain::default(),
             trace,
         }
     }
@@ -156,6 +159,10 @@ impl Neighbourhood {
         let hop_ms = self.socket.hop_ms(now, self.tuning.hop_ms);
         self.trees.refresh_links(&self.neighbours, &self.scores, hop_ms);
         self.trees.set_rate(self.congestion.relay_rate());
+        if self.tuning.preview.slack {
+            self.strain.review(now, self.socket.usual_ms(), self.trees.socket_lags());
+            self.trees.set_strain(self.strain.factor(), self.socket.told_ms());
+        }
         cuts
     }
 

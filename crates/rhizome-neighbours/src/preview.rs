@@ -18,6 +18,9 @@ pub struct Preview {
     /// changes every run in which a node returns. Turn it on with the others, and then delete the mesh's
     /// `turns/by_starvation.rs`. See `journal/slack.md`.
     ///
+    /// With it, nodes that are slower than their fellows relay less, a dead parent is not excused as a slow one, and a
+    /// backlog waits for crowded relays. That cut simulated p99s by 0.2 to 0.4 s. See `journal/slow-machines.md`.
+    ///
     /// It also lets a tiny block pass a large one, in a simulated 55 ms for 1,304, and keeps the jobs of a block of up
     /// to 8 KiB on the packet thread. That changes every run with such blocks. See `journal/block-rate.md`.
     ///

@@ -31,6 +31,8 @@ pub struct SocketLag {
     faded_at: Time,
     /// By how many times [`STEP`] the hop is said to be longer than the least.
     steps: f32,
+    /// See [`Self::told_ms`].
+    told_ms: u8,
 }
 
 impl SocketLag {
@@ -50,12 +52,26 @@ impl SocketLag {
         self.pieces += 1.0;
     }
 
+    /// The usual lag in milliseconds, as of the last [`Self::hop_ms`].
+    pub fn usual_ms(&self) -> f32 {
+        self.waited_ms / (self.pieces + PRIOR_PIECES)
+    }
+
+    /// The same for adverts. Each change is sent to every neighbour, so it ignores small ones.
+    pub fn told_ms(&mut self) -> u8 {
+        let (usual_ms, told_ms) = (self.usual_ms(), f32::from(self.told_ms));
+        if (usual_ms - told_ms).abs() > 1.5 + told_ms / 5.0 {
+            self.told_ms = usual_ms.round() as u8;
+        }
+        self.told_ms
+    }
+
     /// How long this node takes to pass a piece on: the `least_ms` that any relay takes, and the usual lag.
     pub fn hop_ms(&mut self, now: Time, least_ms: f32) -> f32 {
         let elapsed = now - std::mem::replace(&mut self.faded_at, now);
         let fade = 0.5f32.powf(elapsed.div_duration_f32(HALF_LIFE));
         (self.waited_ms, self.pieces) = (self.waited_ms * fade, self.pieces * fade);
-        let measured = least_ms + WAITS * self.waited_ms / (self.pieces + PRIOR_PIECES);
+        let measured = least_ms + WAITS * self.usual_ms();
         let steps = (measured / least_ms.max(1.0)).max(1.0).log(STEP);
         if (steps - self.steps).abs() >= 0.75 {
             self.steps = steps.round();

@@ -202,6 +202,7 @@ pub(super) fn adverts<B: LabBackend>(scene: &Scene<B>, entry: Advertised) -> Vec
             large_subtrees: 0,
             stripe_time: 1,
             tree_delay: 240,
+            socket_lag: 0,
             stripes: [entry; STRIPES],
         }])
     };

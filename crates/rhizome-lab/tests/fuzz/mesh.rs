@@ -233,6 +233,7 @@ impl<B: LabBackend> Script<'_, B> {
             large_subtrees: self.byte(),
             stripe_time: u32::MAX.unbounded_shr(self.byte().into()),
             tree_delay: 240,
+            socket_lag: self.byte(),
             stripes: std::array::from_fn(|stripe| entries[stripe % 3]),
         }
     }

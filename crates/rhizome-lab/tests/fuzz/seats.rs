@@ -314,6 +314,7 @@ fn a_block_that_is_sent_again_is_not_pushed_unasked() {
             large_subtrees: 0,
             stripe_time: 11_000,
             tree_delay: 240,
+            socket_lag: 0,
             stripes: [Advertised::Subscription { delay: 0, size: 1 }; STRIPES],
         };
         star.send(3, &Frame::Adverts(vec![advert(0), advert(1)]).to_vec());

@@ -272,7 +272,7 @@ impl<B: Backend> Mesh<B> {
             self.producer.signatures.expect(header.height);
             let spreading = Vec::from_iter(transfers.spreading(now, around));
             let count = spreading.iter().filter(|block| block.lacking > 0).count() as f64;
-            let InFlight { lacking, taken } = spreading.into_iter().sum();
+            let InFlight { lacking, taken, .. } = spreading.into_iter().sum();
             let inputs = [("lacking", lacking as f64), ("lately_taken", taken.into())];
             let decision = Decision::new(count, count + 1.0, "the window had room", &inputs);
             trace.decide(now, Quantity::InFlight, None, decision);

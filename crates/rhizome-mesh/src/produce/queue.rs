@@ -226,7 +226,7 @@ mod tests {
     fn a_block_waits_for_neighbours_that_are_slower_than_the_uplink() {
         let mut queue = BlockQueue::default();
         queue.push(at(100), 1, SENDING);
-        let taking = |taken| move || InFlight { lacking: 100, taken }.has_room();
+        let taking = |taken| move || InFlight { lacking: 100, taken, crowding: 0.0 }.has_room();
         assert_eq!((queue.pop(at(100), taking(90.0)), queue.poll_timeout()), (None, Time::MAX));
         assert_eq!(queue.pop(at(200), taking(100.0)), Some(1));
     }
@@ -245,7 +245,7 @@ mod tests {
         queue.push(at(0), 1, SENDING);
         assert_eq!(queue.pop(at(0), room), Some(1));
         queue.set_rate(at(1000), 100_000_000);
-        let taking = |taken| move || InFlight { lacking: 100, taken };
+        let taking = |taken| move || InFlight { lacking: 100, taken, crowding: 0.0 };
         assert_eq!([1600, 1601].map(|ms| queue.is_full(at(ms), taking(2.0))), [false, true]);
         assert!(!queue.is_full(at(1601), taking(20.0)));
     }
@@ -253,7 +253,7 @@ mod tests {
     #[test]
     fn the_call_after_a_block_that_was_held_for_long_is_refused_while_the_window_is_shut() {
         let mut queue = BlockQueue::default();
-        let shut = || InFlight { lacking: 100, taken: 2.0 };
+        let shut = || InFlight { lacking: 100, taken: 2.0, crowding: 0.0 };
         let refusals = [(0, 1201), (2000, 3200)].map(|(came_ms, left_ms)| {
             queue.push(at(came_ms), (), SENDING);
             assert!(queue.pop(at(left_ms), room).is_some());
@@ -261,6 +261,12 @@ mod tests {
             queue.is_full(at(left_ms + 200), shut)
         });
         assert_eq!(refusals, [true, false]);
+    }
+
+    #[test]
+    fn among_crowded_relays_the_window_opens_only_near_a_blocks_end() {
+        let has_room = |lacking, crowding| InFlight { lacking, taken: 70.0, crowding }.has_room();
+        assert_eq!([has_room(60, 0.0), has_room(60, 6.0), has_room(10, 6.0)], [true, false, true]);
     }
 
     #[test]

@@ -80,6 +80,7 @@ impl ByStarvation {
             is_live_first,
             missed_wait: self.take_yield(now, is_live_first || is_any_sought),
             lost_wait_before: None,
+            focus: None,
             ends_wait: is_starved,
             expiring_go_on,
         }

@@ -15,6 +15,7 @@ use rhizome_multicast::time::LIVE_FOR;
 use rhizome_multicast::transfer::Stage;
 use rhizome_multicast::transfers::Transfers;
 
+use super::focus::Focus;
 use super::{RATE_OVER, Turn};
 
 /// How many generations all windows together hold while no sender has sent anything lately.
@@ -35,6 +36,7 @@ pub(crate) struct InSlack {
     pub(super) pieces: PerSlot<f32>,
     slack: Slack,
     rhythm: Rhythm,
+    focus: Focus,
 }
 
 impl InSlack {
@@ -60,14 +62,16 @@ impl InSlack {
             windows = PerSlot::default();
         }
         let missed_wait = self.slack.review(now, newest_passing.is_some() || is_any_sought);
+        let is_slow = around.strain.is_slow() && !is_any_sought;
         Turn {
+            focus: is_slow.then(|| self.focus.review(now, transfers)).flatten(),
             windows,
             is_live_first: passing
                 .any(|transfer| transfer.block().lacking() > 0 && !transfer.block().is_own()),
             missed_wait,
             lost_wait_before: newest_passing
                 .max(is_any_sought.then_some(now))
-                .filter(|_| missed_wait),
+                .filter(|_| missed_wait && !is_slow),
             ends_wait: true,
             expiring_go_on: false,
         }

@@ -3,6 +3,7 @@
 //! [`in_slack`] is one rule for every node. [`by_starvation`] has the older rules, and goes with `Preview::slack`.
 
 mod by_starvation;
+mod focus;
 mod in_slack;
 #[cfg(test)]
 mod tests;
@@ -11,10 +12,11 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
+use rhizome_multicast::job::BlockId;
 use rhizome_multicast::neighbourhood::Neighbourhood;
 use rhizome_multicast::slot::{PerSlot, Slot};
 use rhizome_multicast::time::ON_TIME;
-use rhizome_multicast::transfer::Transfer;
+use rhizome_multicast::transfer::{Assembly, Transfer};
 use rhizome_multicast::transfers::Transfers;
 
 use self::by_starvation::ByStarvation;
@@ -40,11 +42,18 @@ pub(crate) struct Turn {
     lost_wait_before: Option<Time>,
     /// So do the last pieces of a large missed block, which would bring on its hash.
     pub ends_wait: bool,
+    /// The block for which all other large ones wait, at a node that is slow.
+    focus: Option<BlockId>,
     /// Missed blocks that are about to be pruned do not.
     pub expiring_go_on: bool,
 }
 
 impl Turn {
+    /// Whether a block waits because another is in [`focus`].
+    pub fn is_out_of_focus<B: Backend>(&self, block: &Assembly<B>) -> bool {
+        self.focus.is_some_and(|id| id != block.id()) && block.lacking() > focus::LAST_PART
+    }
+
     /// Whether a live block gives way to a newer or a sought one, because it has missed its time and lacks more than
     /// its tail. It would make that one late too. A block that the host waits for by hash has a deadline still.
     pub fn holds_back<B: Backend>(&self, now: Time, transfer: &Transfer<B>) -> bool {

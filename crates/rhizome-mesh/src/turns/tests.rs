@@ -117,3 +117,24 @@ fn only_the_pieces_of_old_blocks_widen_a_window() {
     let windows = node.review(0).windows;
     assert!(windows[0] > 60 && windows[1] == 16, "{windows:?}");
 }
+
+#[test]
+fn a_slow_node_keeps_to_its_block_when_a_newer_one_comes_but_not_while_none_of_it_does() {
+    let mut node = Node::new();
+    node.multicast.around.strain.review(at(5000), 100.0, [5; 11].into_iter());
+    let (missed, older) = (node.open(1, None), node.open(2, Some(5000)));
+    assert_eq!(node.review(5000).focus, Some(older));
+    let newer = node.open(3, Some(5500));
+    let waiting = [5500, 6100, 7200].map(|ms| {
+        let (turn, transfers) = (node.review(ms), &node.multicast.transfers);
+        [missed, older, newer].map(|id| turn.is_out_of_focus(transfers.find(id).unwrap().block()))
+    });
+    assert_eq!(waiting, [[true, false, true], [true, true, false], [false; 3]]);
+}
+
+#[test]
+fn any_other_node_takes_all_live_blocks_at_once() {
+    let mut node = Node::new();
+    node.open(1, Some(5000));
+    assert_eq!(node.review(5000).focus, None);
+}

@@ -13,7 +13,7 @@ use rhizome_wire::wire::STRIPES;
 use super::view::{DEADLINE, View};
 use crate::backend::Backend;
 use crate::neighbours::SILENT_AFTER;
-use crate::slot::{PerSlot, Slot};
+use crate::slot::{PerSlot, Slot, median};
 use crate::time::{ON_TIME, in_ms};
 use crate::trees::USUAL_TREE_DELAY_MS;
 
@@ -24,6 +24,10 @@ const TURN: Duration = Duration::from_millis(1800);
 const ON_TIME_QUORUM: usize = 2;
 /// A neighbour is on time if it lacks only one in this many generations, since its last feedback may be lost.
 const LAST_PART: usize = 16;
+/// Each millisecond by which the neighbours' usual socket lag exceeds this adds 1 to [`InFlight::crowding`].
+const UNCROWDED_MS: f32 = 3.0;
+/// The window then still opens before the last two generations.
+const MOST_CROWDING: f32 = 15.0;
 
 /// Where a neighbour stands with the producer's blocks, in generations.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -31,12 +35,14 @@ pub struct InFlight {
     pub lacking: usize,
     /// What the neighbour has completed in about the last tree delay.
     pub taken: f32,
+    /// Each lacking generation counts this many times more, because the relays are short of CPU.
+    pub crowding: f32,
 }
 
 impl InFlight {
-    /// Whether the producer's window has room. It always holds one generation for each stripe.
+    /// Whether the producer's window has room. Without crowding it always holds one generation for each stripe.
     pub fn has_room(self) -> bool {
-        self.lacking <= STRIPES.max(self.taken as usize)
+        (self.lacking as f32 * (1.0 + self.crowding)) as usize <= STRIPES.max(self.taken as usize)
     }
 
     /// What should be left after this time, if the neighbour goes on at its present rate.
@@ -51,6 +57,7 @@ impl Sum for InFlight {
         blocks.fold(InFlight::default(), |sum, block| InFlight {
             lacking: sum.lacking + block.lacking,
             taken: sum.taken + block.taken,
+            crowding: sum.crowding.max(block.crowding),
         })
     }
 }
@@ -129,14 +136,23 @@ impl Spread {
                 || (is_out && !view.peers.has_answered(slot))
                 || (view.block.is_growing() && view.peers.is_declining(slot));
             let lacking = if is_idle { 0 } else { view.block.sources() - progress.complete };
-            (InFlight { lacking, taken: progress.taken(view) }, view.stakes[slot])
+            (InFlight { lacking, taken: progress.taken(view), crowding: 0.0 }, view.stakes[slot])
         });
         let mut states: Vec<_> = states.collect();
         let excess = |state: &InFlight| state.lacking as f32 - state.taken;
         states.sort_by(|a, b| excess(&a.0).total_cmp(&excess(&b.0)));
         let third = first_third(states.iter().map(|&(_, stake)| stake));
-        states.get(third).map(|&(state, _)| state).unwrap_or_default()
+        let state = states.get(third).map(|&(state, _)| state).unwrap_or_default();
+        InFlight { crowding: if state.lacking > 0 { crowding(view) } else { 0.0 }, ..state }
     }
+}
+
+/// What [`InFlight::crowding`] is for a block. Where relays wait for their cores, what the neighbours lack is queued
+/// and not on its way, and a block that followed would only make both late. Small blocks need the pipeline even so.
+fn crowding<B: Backend>(view: &View<'_, B>) -> f32 {
+    let lag_ms = median(view.trees.socket_lags().map(f32::from)).unwrap_or(0.0);
+    let is_large = view.block.sources() > 2 * STRIPES;
+    if is_large { (lag_ms - UNCROWDED_MS).clamp(0.0, MOST_CROWDING) } else { 0.0 }
 }
 
 /// The position at which over a third of the seats or of the stake is reached. So cheap seats hold no producer back.

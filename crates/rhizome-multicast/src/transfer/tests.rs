@@ -12,7 +12,7 @@ use rhizome_overlay::Role;
 use rhizome_wire::header::{Header, SignedHeader};
 use rhizome_wire::manifest::Manifest;
 use rhizome_wire::names::Height;
-use rhizome_wire::wire::Advertised;
+use rhizome_wire::wire::{Advert, Advertised};
 
 use super::*;
 use crate::backend::Ristretto;
@@ -44,6 +44,8 @@ struct Node {
     packets: u64,
     /// By how much the parent's round trip exceeds its least.
     parent_queue: Duration,
+    /// For how long the parent has not been heard.
+    parent_silence: Duration,
     /// What each link loses.
     loss: f32,
     is_downlink_full: bool,
@@ -79,6 +81,7 @@ impl Node {
             now_ms: BORN_MS,
             packets: 0,
             parent_queue: Duration::ZERO,
+            parent_silence: Duration::ZERO,
             loss: 0.3,
             is_downlink_full: false,
             rng,
@@ -171,6 +174,7 @@ impl Node {
             link.loss_in = self.loss;
             if id == peer(PARENT) {
                 link.rtt += self.parent_queue;
+                link.last_heard = now - self.parent_silence;
             }
             Some(link)
         });
@@ -479,6 +483,25 @@ fn a_node_that_is_starved_most_of_the_time_still_leaves_a_late_parent() {
         node.requests(NEAR, 0)
     };
     assert_eq!([1000, 5000].map(has_left), [false, true]);
+}
+
+#[test]
+fn a_starved_node_soon_leaves_a_parent_that_is_silent_unless_that_says_it_lags() {
+    let has_left = |silent_ms, socket_lag| {
+        let mut node = Node::live();
+        node.around.tuning.preview.slack = true;
+        let offer = advert(Advertised::Offer { distance: 0, hops: 1 });
+        node.around.trees.handle_advert(PARENT, Advert { socket_lag, ..offer });
+        node.hear_has(PARENT, GENERATIONS);
+        node.hear_has(NEAR, GENERATIONS);
+        node.now_ms += 900;
+        node.transfer.record_stall(Duration::from_millis(600));
+        (GENERATIONS - 20..GENERATIONS).for_each(|last| node.receive(PARENT, last, 32, false));
+        node.parent_silence = Duration::from_millis(silent_ms);
+        node.review();
+        node.requests(NEAR, 0)
+    };
+    assert_eq!([has_left(100, 0), has_left(300, 0), has_left(300, 60)], [false, true, false]);
 }
 
 /// At a fixed interval, every try could meet the same periodic outage.

@@ -15,7 +15,7 @@ use crate::neighbours::{Neighbour, Neighbours};
 use crate::score::Scores;
 use crate::slot::Slot;
 use crate::time::ms;
-use crate::trees::{Forest, LONGEST_WAY_MS, USUAL_TREE_DELAY_MS};
+use crate::trees::{Forest, LONGEST_WAY_MS, Trees, USUAL_TREE_DELAY_MS};
 
 /// A live block should be everywhere by this age, which leaves time to store it.
 pub(super) const DEADLINE: Duration = Duration::from_millis(1250);
@@ -31,6 +31,9 @@ const FRAMES_PER_NEWS: u32 = 4;
 const SLOWEST_FEEDBACK: Duration = Duration::from_millis(200);
 /// A peer from which nothing has come in this many periods of feedback is [out](View::is_out).
 const OUT_AFTER_PERIODS: f32 = 3.5;
+/// A neighbour on a busy machine may not run for this long, and for so many times the socket lag that it advertises.
+const USUAL_STALL: Duration = Duration::from_millis(80);
+const LAGS_IN_A_STALL: f32 = 4.0;
 /// The most that a shortage of CPU adds to a timeout. Without a bound, the timeouts of a node that waits
 /// for a core over half of the time would recede faster than the clock runs.
 const MAX_STARVED_DELAY: Duration = Duration::from_secs(3);
@@ -45,6 +48,7 @@ pub(super) struct View<'a, B: Backend> {
     pub peers: &'a Availability,
     pub neighbours: &'a Neighbours,
     pub scores: &'a Scores,
+    pub trees: &'a Trees,
     /// The trees that the block goes down.
     pub forest: Option<&'a Forest>,
     /// How many members the roster has.
@@ -78,6 +82,7 @@ impl<'a, B: Backend> View<'a, B> {
             peers,
             neighbours,
             scores,
+            trees,
             forest,
             members,
             spare_bytes: around.spare_bytes,
@@ -131,9 +136,19 @@ impl<'a, B: Backend> View<'a, B> {
             return false;
         };
         let due = neighbour.link.last_heard.max(born + neighbour.link.rtt);
-        let is_quiet =
-            || self.now > due + self.feedback_period().mul_f32(OUT_AFTER_PERIODS) + self.slowdown();
+        let periods = || self.feedback_period().mul_f32(OUT_AFTER_PERIODS);
+        let is_quiet = || self.now > due + periods() + self.unheard(slot);
         self.is_live() && (is_quiet() || self.scores.is_muted(self.now, neighbour.id))
+    }
+
+    /// For how long a shortage of CPU explains a neighbour's silence. A slow sender is late with its pieces by the sum of
+    /// its stalls, but silent only for the longest, or while its packets wait in this node's socket.
+    fn unheard(&self, slot: Slot) -> Duration {
+        if !self.tuning.preview.slack {
+            return self.slowdown();
+        }
+        let stall = USUAL_STALL + ms(LAGS_IN_A_STALL * f32::from(self.trees.socket_lag_of(slot)));
+        self.slowdown().min(self.wander + self.socket_lag + stall)
     }
 
     pub fn is_live(&self) -> bool {

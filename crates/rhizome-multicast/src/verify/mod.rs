@@ -61,7 +61,7 @@ const MAX_BATCHES: usize = 2;
 const MAX_HEAVY_JOBS: usize = 4;
 /// Such a job takes further batches until it has so many pieces, which is about 5 ms of work.
 const HEAVY_JOB_PIECES: usize = 64 * MAX_PER_SENDER;
-/// A job is as large while the node catches up, if its leader has a [backlog](Verifier::backlog) of more pieces.
+/// A job is as large while the node catches up or is slow, if its leader has a [backlog](Verifier::backlog) of more pieces.
 const LONG_BACKLOG: usize = 4 * MAX_PER_SENDER;
 /// Each slot has a turn to lead a batch, and then the strays have this one.
 const STRAYS_TURN: usize = MAX_NEIGHBOURS;
@@ -541,12 +541,12 @@ impl<B: Backend> Verifier<B> {
         let accepts =
             |other| find(other).is_some_and(|block| generators(block) == generators(first));
         let (mut batches, mut taken) = (Vec::with_capacity(1), 0);
-        // Each trip to a worker and back waits twice for a core, and catch-up leaves no time for that.
+        // Each trip to a worker and back waits twice for a core, and neither catch-up nor a slow node has time for that.
         let is_missed =
             |block: &Assembly<B>| block.born().is_none() && block.stage() == Stage::Gathering;
         let is_series = self.has_heavy_load
             || (self.backlog(now, leader, around) > LONG_BACKLOG
-                && transfers.blocks().any(is_missed));
+                && (transfers.blocks().any(is_missed) || around.strain.is_slow()));
         while batches.is_empty() || (is_series && taken < HEAVY_JOB_PIECES) {
             let mut suspects =
                 Suspects { pieces: Vec::with_capacity(4 * self.batch), runs: Vec::new() };

@@ -248,7 +248,7 @@ impl Forest {
         &mut self,
         now: Time,
         slot: Slot,
-        stripe_time: u32,
+        (stripe_time, socket_lag): (u32, u8),
     ) -> Option<(Advert, Urgency)> {
         let advert = Advert {
             producer: self.producer,
@@ -256,6 +256,7 @@ impl Forest {
             large_subtrees: self.large_subtrees,
             tree_delay: self.tree_delay,
             stripe_time,
+            socket_lag,
             stripes: std::array::from_fn(|stripe| self.advertise(slot, stripe)),
         };
         let copies_left = match self.sent.get(slot) {

@@ -37,6 +37,8 @@ pub(super) struct LinkCost {
     /// The [stripe time](rhizome_wire::wire::Advert::stripe_time) that the neighbour last advertised, in
     /// any forest. With it, the first hops of a new forest are right from the start.
     pub stripe_time: Option<u32>,
+    /// The [socket lag](rhizome_wire::wire::Advert::socket_lag) that it last advertised, in any forest.
+    pub socket_lag: Option<u8>,
     /// What the neighbour's lack of stake counts against it as a first hop, in milliseconds.
     pub low_stake: f32,
 }
@@ -58,6 +60,7 @@ impl LinkCost {
         LinkCost {
             delay,
             stripe_time: old.and_then(|old| old.stripe_time),
+            socket_lag: old.and_then(|old| old.socket_lag),
             penalty: scores.penalty(neighbour.id),
             handicap: scores.penalty(neighbour.id),
             is_suspect: scores.is_suspect(neighbour.id),
@@ -98,6 +101,14 @@ pub(super) fn stripe_time(bits_per_s: u64) -> u32 {
     let exact = STRIPE_BITS as f32 * 1e6 / bits_per_s.max(1) as f32;
     let steps = (exact / USUAL_STRIPE_TIME as f32).log(1.25).round() as i32;
     (USUAL_STRIPE_TIME as f32 * 1.25f32.powi(steps)) as u32
+}
+
+/// The rate at which a node with this [strain](crate::strain) says that it relays. Each unit of strain above 1 adds a
+/// usual stripe's time, since a wide line is no help to a slow core.
+pub(super) fn strained(bits_per_s: u64, strain: f32) -> u64 {
+    let added_s = f64::from(strain - 1.0) * f64::from(USUAL_STRIPE_TIME) / 1e6;
+    let slowdown = 1.0 + added_s * bits_per_s as f64 / f64::from(STRIPE_BITS);
+    (bits_per_s as f64 / slowdown) as u64
 }
 
 /// What one more stripe from or to a neighbour costs, in milliseconds: twice its time on that

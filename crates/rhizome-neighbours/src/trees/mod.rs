@@ -42,7 +42,7 @@ use rhizome_wire::wire::{Advert, MAX_ADVERTS};
 use self::first_hops::REFRESH;
 use self::forest::Care;
 pub use self::forest::Forest;
-use self::link_cost::{LinkCost, discount_rate, stripe_time};
+use self::link_cost::{LinkCost, discount_rate, strained, stripe_time};
 pub use self::plausibility::LONGEST_WAY_MS;
 use self::plausibility::is_too_many;
 use self::size::OwnLoad;
@@ -101,6 +101,9 @@ pub struct Trees {
     own_load: OwnLoad,
     /// The rate at which this node can relay.
     bits_per_s: u64,
+    /// See [`Self::set_strain`].
+    strain: f32,
+    socket_lag: u8,
     /// Since when no forest has had a route to its producer, although one is expected.
     unfed_since: Option<Time>,
 }
@@ -119,6 +122,8 @@ impl Trees {
             small_until: None,
             own_load: OwnLoad::default(),
             bits_per_s: u64::MAX,
+            strain: 1.0,
+            socket_lag: 0,
             unfed_since: None,
         }
     }
@@ -154,10 +159,11 @@ impl Trees {
         let (&id @ (producer, _), (forest, _)) =
             forests.find(|(_, (forest, _))| forest.is_for(&advert))?;
         discount_rate(&mut advert, self.bits_per_s);
-        if let Some(link) = self.links.get_mut(slot)
-            && (producer == self.me || !self.expected.contains(&self.me))
-        {
-            link.stripe_time = Some(advert.stripe_time);
+        if let Some(link) = self.links.get_mut(slot) {
+            link.socket_lag = Some(advert.socket_lag);
+            if producer == self.me || !self.expected.contains(&self.me) {
+                link.stripe_time = Some(advert.stripe_time);
+            }
         }
         forest.handle_advert(slot, advert);
         forest.is_incomplete().then_some(id)
@@ -336,7 +342,8 @@ impl Trees {
                 // to the producer that time reflects any rate limit on the path between the two.
                 let path = neighbour.rates.path_limit.filter(|_| neighbour.id == producer);
                 let rate = path.map_or(u64::MAX, |rate| rate * BUSY_LINKS).min(self.bits_per_s);
-                if let Some((advert, urgency)) = forest.poll_advert(now, slot, stripe_time(rate)) {
+                let own = (stripe_time(strained(rate, self.strain)), self.socket_lag);
+                if let Some((advert, urgency)) = forest.poll_advert(now, slot, own) {
                     adverts[slot].push(advert);
                     urgencies[slot] = urgencies[slot].max(urgency);
                 }
@@ -355,6 +362,21 @@ impl Trees {
     /// children.
     pub fn set_rate(&mut self, bits_per_s: u64) {
         self.bits_per_s = bits_per_s;
+    }
+
+    /// Sets this node's [strain](crate::strain), by which its adverts deter children, and the socket lag that they tell.
+    pub fn set_strain(&mut self, strain: f32, socket_lag: u8) {
+        (self.strain, self.socket_lag) = (strain, socket_lag);
+    }
+
+    /// The socket lags that the sources have advertised, in milliseconds.
+    pub fn socket_lags(&self) -> impl Iterator<Item = u8> {
+        self.links.values().filter_map(|link| link.socket_lag)
+    }
+
+    /// The socket lag that one source has advertised, in milliseconds.
+    pub fn socket_lag_of(&self, slot: Slot) -> u8 {
+        self.links.get(slot).and_then(|link| link.socket_lag).unwrap_or(0)
     }
 
     /// In how many stripes a neighbour is this node's parent, and in how many its child.
@@ -476,6 +498,21 @@ mod tests {
                 assert!(expected.contains(&won), "{won} at {me:?}, {mbit} Mbit/s, for {claimed}");
             }
         }
+    }
+
+    #[test]
+    fn a_strained_node_asks_more_for_its_load_on_any_line_and_still_offers_its_routes() {
+        let told = |mbit: u64, strain| {
+            let mut node = Node::new(ME, &[20, 20]);
+            node.around.trees.set_rate(mbit * 1_000_000);
+            node.around.trees.set_strain(strain, 40);
+            node.hear(0, offer(100));
+            let (_, adverts, _) = node.review().adverts.pop().unwrap();
+            assert!(matches!(adverts[0].stripes[0], Advertised::Offer { .. }));
+            assert_eq!(adverts[0].socket_lag, 40);
+            adverts[0].stripe_time / 11_250
+        };
+        assert_eq!([told(300, 1.0), told(300, 9.3), told(10_000, 10.3)], [1, 9, 9]);
     }
 
     #[test]

@@ -94,6 +94,7 @@ mod tests {
         lag: 0,
         narrowness: 0.0,
         stripe_time: None,
+        socket_lag: None,
         low_stake: 0.0,
         penalty: 0.0,
     };
@@ -110,6 +111,7 @@ mod tests {
             large_subtrees: 0,
             stripe_time: 1,
             tree_delay: 0,
+            socket_lag: 0,
             stripes,
         };
         let bounds = Bounds::new(100.0);

@@ -1,5 +1,7 @@
 //! The advert frame: routes and subscriptions for the stripes of some producers.
 
+use std::num::NonZeroU8;
+
 use bytes::{Buf, BufMut};
 
 use super::{Malformed, take};
@@ -11,6 +13,8 @@ pub const STRIPES: usize = 32;
 pub const MAX_ADVERTS: usize = 10;
 
 const SUBSCRIPTION: u16 = 0x8000;
+/// The bit of the entries' count which says that [`Advert::socket_lag`] follows.
+const LAGS: u8 = 0x80;
 const NOTHING: u16 = 0x7fff;
 
 /// What a node says to one neighbour about one stripe. Times are in milliseconds.
@@ -48,6 +52,8 @@ pub struct Advert {
     pub stripe_time: u32,
     /// How many milliseconds the farthest nodes trail the producer, as the producer measures it.
     pub tree_delay: u16,
+    /// How many milliseconds a piece usually waits in the sender's socket, for want of a core.
+    pub socket_lag: u8,
     /// One entry for each stripe.
     pub stripes: [Advertised; STRIPES],
 }
@@ -68,9 +74,14 @@ impl Advert {
             large_subtrees: rest.try_get_u8()?,
             stripe_time: rest.try_get_u32()?,
             tree_delay: rest.try_get_u16()?,
+            socket_lag: 0,
             stripes: [Advertised::Nothing; STRIPES],
         };
-        let entries = usize::from(rest.try_get_u8()?);
+        let count = rest.try_get_u8()?;
+        if count & LAGS != 0 {
+            advert.socket_lag = NonZeroU8::new(rest.try_get_u8()?).ok_or(Malformed)?.get();
+        }
+        let entries = usize::from(count & !LAGS);
         for entry in advert.stripes.get_mut(..entries).ok_or(Malformed)? {
             *entry = match (rest.try_get_u16()?, rest.try_get_u8()?) {
                 (NOTHING, _) => Advertised::Nothing,
@@ -97,7 +108,10 @@ impl Advert {
         out.put_u8(self.large_subtrees);
         out.put_u32(self.stripe_time);
         out.put_u16(self.tree_delay);
-        out.put_u8(self.entries() as u8);
+        match self.socket_lag {
+            0 => out.put_u8(self.entries() as u8),
+            lag => out.put_slice(&[self.entries() as u8 | LAGS, lag]),
+        }
         for &entry in &self.stripes[..self.entries()] {
             let (time, count) = match entry {
                 Advertised::Nothing => (NOTHING, 0),

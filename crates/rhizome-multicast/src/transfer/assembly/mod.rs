@@ -182,6 +182,11 @@ impl<B: Backend> Assembly<B> {
         &self.generators
     }
 
+    /// How many more generations must be verified and decoded before the block can be restored.
+    pub fn undecoded(&self) -> usize {
+        self.sources.saturating_sub(self.decoded)
+    }
+
     /// Whether any generation has been verified and decoded.
     pub fn has_decoded(&self) -> bool {
         self.decoded > 0

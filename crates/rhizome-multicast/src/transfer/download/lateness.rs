@@ -135,8 +135,12 @@ impl<B: Backend> Lateness<'_, B> {
     /// node, except one that has delivered nothing while others have promptly brought half of the block,
     /// or three quarters at any pace. That one is allowed just the time that its pieces may have spent in
     /// this node's socket, or a slow node would wait for seconds for a withholder or a still slower parent.
+    /// One that [is out](View::is_out) is not slow but gone, and is allowed nothing for that.
     fn slowdown(&self) -> Duration {
-        let &Lateness { view, sender, .. } = self;
+        let &Lateness { view, sender, request, .. } = self;
+        if view.tuning.preview.slack && view.is_out(request.sender) {
+            return view.wander;
+        }
         let is_prompt = view.now - view.block.opened_at() < LIVE_FOR / 2;
         let rest = view.block.sources() / if is_prompt { 2 } else { 4 };
         if sender.served == 0 && view.block.lacking() <= rest {

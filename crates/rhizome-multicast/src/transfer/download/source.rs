@@ -91,6 +91,7 @@ fn source<B: Backend>(
         neighbour.rates.path_limit.map(|rate| turns * generation_bits * 1e3 / rate as f32);
     let wait_ms = in_ms(neighbour.link.rtt + neighbour.backlog)
         + narrow_ms.unwrap_or(0.0)
+        + 2.0 * f32::from(view.trees.socket_lag_of(slot))
         + 2.0 * sender.pulls as f32
         + view.scores.penalty(neighbour.id)
         + handicaps_ms.iter().filter(|(applies, _)| *applies).map(|(_, ms)| ms).sum::<f32>();
