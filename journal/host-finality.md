@@ -42,3 +42,25 @@ The simplex example takes its word from the others: one more than the highest vi
 ## What stays
 
 A sole producer's skips are still no gaps, on the word of most of the sample. Calling each a gap was simpler, but breaks the watermark's promise for no gain in truth.
+
+## What was measured
+
+Both of the trial's stories now pass on real processes, once each. They ask only that a header arrives, and the one with 120 members can no longer aim at seats. So a test in virtual time stops 33 of the public lot's 64 seats among 120, and the other 87 nodes stay ready.
+
+| 300 simulated nodes, 5 blocks of 8 MiB, one seed | p99, ms | Datagrams a block, received and sent | CPU a block, ms |
+|---|--:|--:|--:|
+| Witnesses, with vouchers | 675 | 7,202 and 10,249 | 144 |
+| The host's finality | 676 | 7,291 and 10,388 | 147 |
+
+The difference is probably the polls, for which nothing like vouchers stands in. An idle node pays them too.
+
+With its word fixed at 0, the simplex example signs a view twice in `tests/signatures.rs` (2 runs of 2). With the others' views it does not.
+
+Of the first 150 mixes of the seventh edition, four broke a promise. None of the four breaks that promise with witnesses, but a change of mode reshuffles a run.
+
+| Seed | Broke | Seen |
+|--:|---|---|
+| 32 | `clean` | A producer's own pieces failed the lab's audit, which keeps one width of generators for each producer. |
+| 83 | `ready` | A node got a framer's block 4.5 s late, and was unready for 0.5 s while most neighbours offered it. That rule is the same in both modes. |
+| 25 | `polite` | Downlinks dropped up to 31 % beside a spammer. Not traced. |
+| 30 | `polite` | An uplink dropped 71 % after all five nodes had lost their disks. Not traced. |
