@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, fs};
 
-use rhizome_mesh::{Identity, Judge, MemberAddress, Pin, Roster, Standing, Tuning};
+use rhizome_mesh::{Identity, Judge, MemberAddress, Pin, Roster, Schedule, Standing, Tuning};
 use rhizome_transport::{DEFAULT_PORT, TransportConfig, own_entry};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -300,7 +300,7 @@ impl Config {
         let (roster, is_judged) = (&self.roster, self.judge.is_some() || self.client_judges);
         let ids = roster.producers().iter();
         let signers = ids.filter(|&&id| roster.may_produce(id, u64::MAX)).count();
-        (signers > 1 && !is_judged).then(|| {
+        (signers > 1 && !is_judged && roster.schedule() != Schedule::Given).then(|| {
             format!(
                 "each of {signers} producers may sign any height, so they must trust each other; give them turns or a judge, and give every node the position"
             )

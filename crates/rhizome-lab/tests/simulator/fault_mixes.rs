@@ -146,6 +146,17 @@ fn the_first_mixes_with_producers_that_sign_out_of_turn_break_no_promise() {
     assert_all_hold(Edition::Fourth, (1..=12).chain([25, 110, 178, 246]));
 }
 
+/// The roster lets a hostile producer sign any height, and a restarted node has forgotten its leaders.
+#[test]
+#[ignore = "takes a minute of CPU time; .ci/run includes it"]
+fn the_first_mixes_break_no_promise_if_the_clients_name_the_leaders() {
+    let mixes = [Edition::Fourth, Edition::Sixth].map(|edition| repeat(edition).zip(1..=3));
+    assert_none_breaks(mixes.into_iter().flatten(), |&(edition, seed)| {
+        let mix = Scenario { leaders_ahead: Some(16), ..fault_mix(edition, seed) };
+        check::judge(play(&mix, Arithmetic::Full, 1).records).breaches()
+    });
+}
+
 #[test]
 #[ignore = "takes a minute of CPU time; .ci/run includes it"]
 fn the_first_mixes_with_members_that_spend_a_victims_resources_break_no_promise() {

@@ -61,6 +61,7 @@ late.set_leaders(1, [told.leader(height) for height in (1, 2, 3)])";
     }
     late.await_blocks(1..=3);
     late.await_ready();
+    assert!(!late.log().contains("may sign any height"));
 }
 
 #[test]
