@@ -16,17 +16,18 @@ use rhizome_overlay::{Roster, Schedule};
 use super::ways::{Cargo, Way};
 use super::{MAX_COMMITTEE, Surroundings, Votes};
 
-/// How many leaders are greeted ahead, the present one included. That is 3 s on a chain of 400 ms.
-pub const LEADERS_GREETED: usize = 9;
+/// How many leaders are greeted ahead, the present one included. That leaves 4 s on a chain of 400 ms.
+pub const LEADERS_GREETED: usize = 13;
 /// A leader greets the members once it is among so many next ones. By then most have greeted it.
 const LEADERS_CALLING: usize = 5;
 /// For so long after its last vote to a producer, a node expects to send more.
 const VOTING_FOR: Duration = Duration::from_secs(60);
 /// A member counts as a leader for so long after its turn, which outlasts the votes to it.
 const LEADING_FOR: Duration = Duration::from_secs(20);
-/// The time between two hellos. For each leader that comes first, the first hello may wait as long again. That spreads
-/// thousands of them, each of which may cost the leader a key agreement.
+/// The time between two hellos.
 const GAP: Duration = Duration::from_millis(250);
+/// The first hellos to one leader are spread over this time, since each may cost it a key agreement.
+const SPREAD: Duration = Duration::from_secs(1);
 
 /// The hellos that are still to go to one member.
 #[derive(Clone, Copy)]
@@ -90,7 +91,7 @@ impl Votes {
         for (&leader, place) in leaders.iter().zip(0..).filter(|&(&leader, _)| leader != me) {
             self.voter(leader).leads_until = now + LEADING_FOR;
             if !known.contains(&leader) {
-                let wait = (GAP * place).mul_f32(self.rng.random());
+                let wait = SPREAD.min(GAP * place).mul_f32(self.rng.random());
                 self.voter(leader).greeting = Some(Greeting::to_leader(now + wait));
                 self.schedule(now, leader);
             }
@@ -99,7 +100,7 @@ impl Votes {
         if !std::mem::replace(&mut self.greetings.is_calling, is_calling) && is_calling {
             for peer in node.others() {
                 if !self.ways.whereabouts(peer).is_heard(now) {
-                    let wait = (4 * GAP).mul_f32(self.rng.random());
+                    let wait = SPREAD.mul_f32(self.rng.random());
                     self.voter(peer).greeting.get_or_insert(Greeting::call(now + wait));
                     self.schedule(now, peer);
                 }
