@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use rhizome_mesh::{Height, LeadersError, NotReady, Positions, Roster, Schedule};
+use rhizome_mesh::{Finality, Height, LeadersError, NotReady, Positions, Roster, Schedule};
 
 use crate::net::{Net, bytes, identity, members, roster};
 
@@ -133,4 +133,26 @@ fn a_chain_that_changes_to_given_leaders_keeps_its_blocks_and_frees_the_heights_
     net.run(5000);
     produce(&mut net, 3..=4);
     assert!((0..NODES).all(|node| net.undelivered(node, 1..=4) == 0 && net.is_ready(node)));
+}
+
+#[test]
+fn under_the_hosts_finality_a_node_is_ready_only_once_it_knows_the_leaders_of_the_blocks_that_others_hold()
+ {
+    let mut net = Net::new(NODES, with(Schedule::Given).with_finality(Finality::Host));
+    net.start_all();
+    (0..PRODUCERS).for_each(|node| net.vouch(node, 0));
+    name(&mut net, 0..5, 1..=10);
+    for height in 1..=10 {
+        net.tell(0..NODES, height);
+        let other = (leader(height) + 1) % PRODUCERS;
+        assert_eq!(net.publish(other, height, bytes(height, 1000, 1)), Err("NotProducer".into()));
+        assert_eq!(net.publish(leader(height), height, bytes(height, 1000, 0)), Ok(()));
+        net.run(300);
+    }
+    net.run(10_000);
+    let now = net.now;
+    assert!((0..5).all(|node| net.undelivered(node, 1..=10) == 0 && net.is_ready(node)));
+    assert_eq!(net.mesh(5).readiness(now), Err(NotReady::NoLeader { height: Height(1) }));
+    name(&mut net, [5], 1..=10);
+    assert!(net.run_until(5000, |net| net.undelivered(5, 1..=10) == 0 && net.is_ready(5)));
 }
