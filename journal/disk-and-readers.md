@@ -33,5 +33,8 @@ Sixty readers of the newest block each took 8 MiB of room for the same bytes, an
 - **A whole block takes its room once.** That needs no token, so it also helps where the operator's token tells no client apart. Ranges are not shared.
 - **The node's own token has 24 MiB, 32 seats and a reading thread of its own.** Beside 100 slow readers of 24 different blocks the validator waited 0.02 s, where it waited up to 3.9.
 - **Other clients take turns,** one for each round of the runtime. The room used to keep a crowd to 20 at a time, and without that each round would last as long as all their writes.
+  In the first build all had equal turns, so all finished at the end. The oldest download now goes first.
+
+Behind 300 quick readers, a validator with the token waits 0.1 to 0.7 s, where it waited 1.5 to 2.6, in six blocks each. Without the token it waits as before.
 
 A thread for the validator's connections was not built: the token shows only once a connection is being served.
