@@ -12,6 +12,7 @@ A link moved only after silence, and never confirmed an MTU of 1,280. So behind 
 - Both look for another address with challenges of full size, so they never move to a second filter. After a move a poor path is kept for 2 s, and then for twice as long each time.
 
 In one run the first block took 0.85 s and the others under 0.2, and 0.8 times the blocks went into the filter.
+With no second line, 1.2 times the blocks went into it for 8.9, and the five other nodes' median was 0.75 s for 1.0.
 Fragments of 576 bytes would pass this filter without a second line, but not one that goes by rate, and were not built.
 The member's own `status` does not know of the filter, since only its neighbours' probes are lost.
 
@@ -43,3 +44,18 @@ We guessed that the downlink's ceiling sticks in the same way. It does not, sinc
 
 A train now lasts four times the jitter that would hide its queue, up to 50 ms. Among 14 simulated nodes on 1,000 Mbit/s with 8 ms of jitter, searches on two seeds ended at 996 to 1,175 Mbit/s, where they ended at 1,065 to 2,400.
 That leaves no work for [the brake](bugs/jitter-hides-the-fastest-train.md), so delete `brake.rs` when the switch goes on. A first start under jitter sends more padding.
+
+## Policers on single flows
+
+Three of a producer's seven flows were each held to 10 Mbit/s, and dropped 48 % of what they were sent. A path's limit found that rate and lapsed to 25 Mbit/s three seconds later, since no queue confirmed it. A path with a small share of a block was never cut below 25 at all.
+
+| Tried in turn | Dropped by real policers | By the worst simulated one |
+|---|--:|--:|
+| Nothing | 48 % | 43 % |
+| No lapse for 24 s, after two cuts to the same rate | 28 % | 32 % |
+| In its place: a cut by the loss, and no lapse for 30 s, once two blocks have lost over 8 % on this path alone | | 43 % |
+| The idle loss leaves out the time in which that path still sends | 15 % | 43 % |
+| The cut goes to what arrived | 2 and 6 % | 11 % |
+| Lapses are gentle for 30 s more | 1 % | under 10 % |
+
+The rule needs a path that loses under 3 % while idle, and two other paths that lose as little under the same block. So it does nothing on a lossy network, or for a policer on a node's whole line, which is [still open](bugs/n08-policers-are-flooded.md).

@@ -160,8 +160,6 @@ struct InboundLink {
     path: Meter,
     policer: Policer,
     useful: RecentRate,
-    /// When the last piece came, useful or not.
-    piece_at: Time,
     /// The link's counts of packets and losses so far.
     totals: Losses,
     /// `totals` when the downlink's interval began.
@@ -284,7 +282,6 @@ impl DownlinkControl {
                 path,
                 policer,
                 useful,
-                piece_at: Time::ZERO,
                 totals,
                 at_downlink_start,
                 at_path_start,
@@ -308,7 +305,7 @@ impl DownlinkControl {
         let bytes = bytes + excess as usize;
         self.meter.count(now, bytes);
         link.path.count(now, bytes);
-        link.piece_at = now;
+        link.policer.received(now, bytes);
         if is_useful {
             self.last_received = now;
             self.useful.add(now, bytes);
@@ -329,8 +326,8 @@ impl DownlinkControl {
         }
         // Many paths may share a bottleneck and lapse together, so a low limit returns in two steps.
         let paths = self.links.values_mut().map(|link| {
-            link.policer.hold(now, &mut link.path.limit);
-            let usual = PATH.usual.min(3.0 * link.path.limit.rate());
+            let is_policed = link.policer.hold(now, &mut link.path.limit);
+            let usual = if is_policed { 0.0 } else { PATH.usual.min(3.0 * link.path.limit.rate()) };
             (&mut link.path, usual)
         });
         for (meter, usual) in paths.chain([(&mut self.meter, DOWNLINK.usual.max(self.peak))]) {
@@ -349,7 +346,7 @@ impl DownlinkControl {
             if host.is_idle {
                 link.charged = link.excess;
                 // A narrow path is still sending when the others have finished, and its drops are not random.
-                if !self.has_slack || now - link.piece_at >= IDLE_AFTER {
+                if !self.has_slack || now - link.policer.piece_at >= IDLE_AFTER {
                     self.baselines.record_idle(slot, new.packets, new.lost, inward.queue);
                 }
                 // A path has room at the end of a block only because other links have finished.

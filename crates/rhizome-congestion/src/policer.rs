@@ -19,13 +19,19 @@ pub(super) const LONGEST_SPELL: Duration = Duration::from_secs(2);
 const LEAST_PACKETS: u64 = 80;
 /// A spell that loses more than this share is *heavy*.
 const HEAVY: f64 = 0.08;
-/// For how long a heavy spell is remembered, and lapses are put off after a second.
-const MEMORY: Duration = LAPSE.saturating_mul(10);
+/// For how long lapses are put off after a second heavy spell.
+const HOLD: Duration = LAPSE.saturating_mul(10);
+/// For how long a heavy spell is remembered. The first flood after a hold is enough for another.
+const MEMORY: Duration = HOLD.saturating_mul(2);
 
 #[derive(Default)]
 pub(super) struct Policer {
     /// The link's counts and its limit's rate when the spell began.
     began: (Losses, f64),
+    /// When the spell's first piece came, and the IP bytes of all.
+    arrived: Option<(Time, usize)>,
+    /// When the last piece came, useful or not.
+    pub piece_at: Time,
     heavy_at: Option<Time>,
     /// The rate that the policer is thought to pass, in bit/s.
     rate: Option<f64>,
@@ -33,7 +39,21 @@ pub(super) struct Policer {
 
 impl Policer {
     pub fn begin_spell(&mut self, totals: Losses, limit: &Limit) {
-        self.began = (totals, limit.rate());
+        (self.began, self.arrived) = ((totals, limit.rate()), None);
+    }
+
+    #[inline]
+    pub fn received(&mut self, now: Time, bytes: usize) {
+        self.arrived.get_or_insert((now, 0)).1 += bytes;
+        self.piece_at = now;
+    }
+
+    /// The rate at which the spell's pieces came, in bit/s.
+    fn throughput(&self) -> f64 {
+        let rate = |(first_at, bytes): (Time, usize)| {
+            bytes as f64 * 8.0 / (self.piece_at - first_at).as_secs_f64()
+        };
+        self.arrived.map_or(f64::INFINITY, rate)
     }
 
     /// The share of the spell's packets that were lost, if it had enough.
@@ -49,8 +69,8 @@ impl Policer {
         };
         let is_again = self.heavy_at.replace(now).is_some_and(|at| now - at < MEMORY);
         if is_again {
-            // The bucket has passed the spell's beginning, so less than this share of the rate gets through.
-            let passing = self.began.1 * (1.0 - loss) * (1.0 - HEAVY);
+            // The bucket has passed the spell's beginning, so a little less gets through than did.
+            let passing = self.throughput().min(self.began.1 * (1.0 - loss)) * (1.0 - HEAVY);
             limit.set_rate(
                 passing.min(limit.rate()),
                 "block after block lost packets on this path alone",
@@ -59,12 +79,13 @@ impl Policer {
         self.rate = is_again.then_some(limit.rate());
     }
 
-    /// Keeps the limit from lapsing while the policer is remembered.
-    pub fn hold(&self, now: Time, limit: &mut Limit) {
-        if self.heavy_at.is_some_and(|at| now - at < MEMORY)
-            && self.rate.is_some_and(|rate| limit.rate() < 2.0 * rate)
-        {
+    /// Keeps the limit from lapsing for a while. Says whether the policer is remembered, so that a lapse must be gentle.
+    pub fn hold(&self, now: Time, limit: &mut Limit) -> bool {
+        let is_near = self.rate.is_some_and(|rate| limit.rate() < 2.0 * rate);
+        let Some(age) = self.heavy_at.filter(|_| is_near).map(|at| now - at) else { return false };
+        if age < HOLD {
             limit.approach(now, SEARCH_STEP);
         }
+        age < MEMORY
     }
 }

@@ -24,9 +24,10 @@ pub struct Preview {
     /// It also lets a tiny block pass a large one, in a simulated 55 ms for 1,304, and keeps the jobs of a block of up
     /// to 8 KiB on the packet thread. That changes every run with such blocks. See `journal/block-rate.md`.
     ///
-    /// And links leave filtered paths and wait for overtaken packets, a full uplink is tested, and trains outlast jitter.
-    /// That took reordered traffic from 2.2 to 1.2 times the blocks, and changes every run's probes. When it goes on, delete
-    /// congestion control's `brake.rs`. See `journal/filters-reordering-and-full-uplinks.md`.
+    /// And links leave filtered paths and wait for overtaken packets, a full uplink is tested, trains outlast jitter, and
+    /// a path remembers its policer. That took reordered traffic from 2.2 to 1.2 times the blocks, and changes every
+    /// run's probes. When it goes on, delete congestion control's `brake.rs`. See
+    /// `journal/filters-reordering-and-full-uplinks.md`.
     pub slack: bool,
 
     /// Trials on crowded machines.

@@ -166,6 +166,17 @@ fn trains_outlast_the_jitter_that_would_hide_their_queue() {
 }
 
 #[test]
+fn flows_with_policers_of_their_own_are_not_flooded() {
+    let flows = [1, 2, 3].map(|node| {
+        let route = format!(r#"route = ["node:0", "node:{node}"]"#);
+        format!("[[bottleneck]]\nname = \"flow {node}\"\n{route}\nmbit = 10\npolicer_kb = 96\n")
+    });
+    let load = "nodes = 8\nblocks = 20\nblock_sizes = [4194304]\nlinks.loss = 0";
+    let scenario = scenario(&format!("{load}\n{}", flows.concat()));
+    assert_held(&scenario, &play_with_slack(&scenario), &["polite"]);
+}
+
+#[test]
 fn a_backlog_is_carried_at_four_fifths_of_what_the_links_can_take() {
     let load = "nodes = 16\nblocks = 24\nmbit = 150\nblock_intervals_s = [0.3]";
     held(&format!("{load}\nblock_sizes = [4194304]"), &["stable", "polite"]);
