@@ -164,7 +164,8 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 |---|---|---|
 | [Blocks by hash](by-hash.md) | partly superseded | [one table of blocks](table.md) |
 | [Embedding](embedding.md) | partly superseded | [hosts](hosts.md), [votes and changing validators](votes.md) |
-| [Votes and changing validators](votes.md) | current | |
+| [Votes and changing validators](votes.md) | partly superseded | [given leaders](given-leaders.md) |
+| [The chain's own leaders, and votes to them](given-leaders.md) | current | |
 | [A whole chain over HTTP](http-chain.md) | current | |
 
 ## How is the code arranged?

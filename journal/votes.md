@@ -2,7 +2,7 @@
 
 **A vote goes straight to each member from the node's own port, in as many datagrams as the loss calls for, and is repaired until it is confirmed.
 A node outside the validator set is a follower, whose pins now change while it runs.** This supersedes the restarts of [pins](pins.md), and the
-votes by TCP of [embedding](embedding.md).
+votes by TCP of [embedding](embedding.md). The limit of 512 members [now binds only votes to all](given-leaders.md).
 
 ## Votes on a second port
 
