@@ -15,7 +15,7 @@ The old rule still draws a line, now called the *edge*. Between the floor and th
 | Question | Answer | Why not otherwise |
 |---|---|---|
 | Is the tail above the watermark? | Yes | An archive below it was the smaller change. But a pruned height gets no receipt, and a returning node would prune each block as it came, before its client could read it. Argued only. |
-| How many bytes? | `retain_blocks` + 30 blocks of `max_block_size` or 8 MiB, whichever is less, window included | `config check` states 5 GiB for the default largest block, and the footprint is 2 GiB. With 8 MiB no load takes more disk by the tail than the target load takes without it. Each block counts 16 KiB more, for its records and its last page. |
+| How many bytes? | `retain_blocks` + 30 blocks of `max_block_size` or 8 MiB, whichever is less, window included | `config check` states 5 GiB for the default largest block, and the footprint is 2 GiB. With 8 MiB no load takes more disk by the tail than the target load takes without it. A block's records and last page [count only against the disk](bugs/small-largest-block-cuts-the-tail.md). |
 | Whose clock? | The process's own monotonic one, from the header's listing | Headers have no time, and a file's time steps with the clock. |
 | And a block that was missed, or found on disk? | It is young until most neighbours have pruned it | Otherwise a restart after a long absence puts its gap off by two minutes. Their word only ever brings back the rule that counts. |
 | Small windows? | No tail by default under 64 blocks | That was already read as a wish to save disk. |

@@ -12,7 +12,6 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 |---|---|
 | Nodes without a position prune their window for far blocks if [over a third of the producers lie](b4-keepers-lead-nodes-astray.md). | Give the position to every node that matters. |
 | A follower [gets gaps if its pins refuse over a block a second](mb8-follower-lacks-older-refused-blocks.md), and may for refused blocks below the newest 64 if the chain skips heights. | Pin a member that has no judge. |
-| On a fast chain with [a small `max_block_size`](small-largest-block-cuts-the-tail.md), a pause of a few seconds still gives gaps. | Raise `max_block_size` or `retain_blocks`. |
 | [A confirmed block may be forgotten](b11-upgrade-without-directories.md) if most nodes upgrade or roll back with empty directories. | Keep the directories, and put the `genesis` line in the roster. |
 
 ### Wrong answers
@@ -92,7 +91,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each. Findings that are one bug share a file.
 
-## Open (36)
+## Open (35)
 
 | Bug | Found by |
 |---|---|
@@ -130,7 +129,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [NC4. `status` stays degraded at a sound node](nc4-status-stays-degraded.md) | testers of the operator's tools and of the witnesses |
 | [NE2. A starved node on a narrow line gets live blocks late while it catches up](ne2-expiring-blocks-make-live-ones-late.md) | a tester of [ME3](me3-hiccups-slow-down-catch-up.md)'s fix |
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
-| [A small `max_block_size` keeps few young blocks](small-largest-block-cuts-the-tail.md) | [an outside check](../outside-check-of-the-cures.md) |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
 ## Partly fixed (48)
@@ -202,11 +200,12 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 
-## Fixed (500)
+## Fixed (502)
 
 | Bug | Found by |
 |---|---|
 | [A producer that signs one stream in both formats has honest relays cut off](two-formats-share-an-anchor.md) | a second reader |
+| [A small `max_block_size` keeps few young blocks](small-largest-block-cuts-the-tail.md) | [an outside check](../outside-check-of-the-cures.md) |
 | [A compact block cannot be fetched once its producer has left the roster](compact-generators-outgrow-a-packet.md) | the test suite |
 | [B127. A burst of small blocks prunes the large ones that an empty node is still fetching](b127-burst-prunes-what-an-empty-node-lacks.md) | the project's audit of streams, whose story then waited out the minute, and [a second reading](../second-reading-0.5.md) that took the wait out again |
 | [A1. A producer prunes blocks that it has accepted and not confirmed](a01-unconfirmed-blocks-are-pruned.md) | outside review |

@@ -25,6 +25,8 @@ pub const SPREADING_BLOCKS: usize = 32;
 pub const SMALL_WINDOW: usize = 64;
 /// No block is kept for its youth once the node has so many. That bounds memory, however small the blocks are.
 pub const MOST_YOUNG_BLOCKS: usize = 8192;
+/// The most that a block's records and its file's last page take of a disk.
+pub const BYTES_BESIDE_A_BLOCK: u64 = 16 << 10;
 /// The places for blocks that came by hash. The only block of a height that has a header takes none.
 pub const RIVAL_PLACES: usize = 32;
 
@@ -174,9 +176,14 @@ impl Config {
         Duration::from_secs(self.retain_seconds.unwrap_or(default).into())
     }
 
-    /// The most blocks that are kept for their youth. They take no bytes beyond the usual blocks'.
+    /// The most blocks that are kept for their youth. Their own bytes fit those of the usual blocks.
     pub fn most_young_blocks(&self) -> usize {
         if self.retain_for().is_zero() { 0 } else { MOST_YOUNG_BLOCKS }
+    }
+
+    /// What the records and the last pages of those blocks may take beyond that.
+    pub fn most_bytes_beside_young_blocks(&self) -> u64 {
+        self.most_young_blocks() as u64 * BYTES_BESIDE_A_BLOCK
     }
 
     /// The most blocks of the largest size that a node keeps while its host keeps up with the chain.

@@ -22,9 +22,9 @@ pub(super) struct Tail {
     young_until: BTreeMap<u64, u64>,
 }
 
-/// What a block takes of the tail's bytes, with its parity and its records.
+/// What a block takes of the tail's bytes, with its manifests.
 fn disk_bytes(size: u64) -> u64 {
-    size / 16 * 17 + (16 << 10)
+    size / 16 * 17
 }
 
 impl Tail {

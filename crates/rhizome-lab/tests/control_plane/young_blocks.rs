@@ -40,7 +40,11 @@ fn a_block_stays_for_two_minutes_and_then_only_the_window_does() {
 
 /// Node 5 is away for ten windows of a chain that has 50 blocks a second.
 fn assert_nothing_is_lost(producers: usize, set_away: fn(&mut Net, bool)) {
-    let mut net = started(6, trusted(6, producers));
+    assert_nothing_is_lost_under(trusted(6, producers), set_away);
+}
+
+fn assert_nothing_is_lost_under(roster: Roster, set_away: fn(&mut Net, bool)) {
+    let mut net = started(6, roster);
     chain(&mut net, 1..=200, 20, &[]);
     set_away(&mut net, true);
     chain(&mut net, 201..=1500, 20, &[]);
@@ -53,6 +57,12 @@ fn assert_nothing_is_lost(producers: usize, set_away: fn(&mut Net, bool)) {
 #[test]
 fn a_node_that_is_paused_for_ten_windows_of_a_fast_chain_loses_nothing() {
     assert_nothing_is_lost(5, |net, is_away| net.nodes[5].is_paused = is_away);
+}
+
+#[test]
+fn nor_does_it_where_the_largest_block_is_small() {
+    let small = Roster::new("control", 1500, 64 << 10, TURNS, members(6, 1)).expect("a roster");
+    assert_nothing_is_lost_under(small, |net, is_away| net.nodes[5].is_paused = is_away);
 }
 
 #[test]

@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rhizome_link::Time;
-use rhizome_multicast::config::{Config, MOST_YOUNG_BLOCKS};
+use rhizome_multicast::config::{BYTES_BESIDE_A_BLOCK, Config, MOST_YOUNG_BLOCKS};
 use rhizome_wire::names::Height;
 
 use super::retention::{self, SPARE_FILES};
@@ -50,8 +50,23 @@ pub(super) struct Tail {
 
 /// What the tail and the window may take together.
 struct Limits {
-    blocks: usize,
+    /// For the blocks and their manifests. [`MOST_YOUNG_BLOCKS`] bounds what lies beside those, so that a small
+    /// `max_block_size` does not shorten the tail.
     bytes: u64,
+    /// For all of it.
+    disk_bytes: u64,
+}
+
+impl Limits {
+    fn admit(&self, blocks: usize, bytes: u64) -> bool {
+        blocks <= MOST_YOUNG_BLOCKS
+            && bytes <= self.bytes
+            && on_disk(blocks, bytes) <= self.disk_bytes
+    }
+}
+
+fn on_disk(blocks: usize, bytes: u64) -> u64 {
+    bytes + blocks as u64 * BYTES_BESIDE_A_BLOCK
 }
 
 impl Tail {
@@ -68,7 +83,8 @@ impl Table {
 
     /// See [`Mesh::set_free_disk`](crate::Mesh::set_free_disk).
     pub fn set_free_disk(&mut self, bytes: u64) {
-        self.tail.disk_bytes = Some(bytes.saturating_add(self.entries.bytes()));
+        let taken = on_disk(self.entries.len(), self.entries.bytes());
+        self.tail.disk_bytes = Some(bytes.saturating_add(taken));
     }
 
     /// Every height up to this one is in the tail, or is closed.
@@ -97,9 +113,11 @@ impl Table {
     }
 
     pub(super) fn count_found(&mut self) {
-        let Limits { blocks, mut bytes } = self.limits();
-        let sizes = self.entries.values().take(blocks).map(Entry::disk_bytes);
-        let fitting = sizes.map_while(|size| bytes.checked_sub(size).map(|left| bytes = left));
+        let (limits, mut bytes) = (self.limits(), 0);
+        let fitting = self.entries.values().zip(1..).take_while(|&(entry, blocks)| {
+            bytes += entry.disk_bytes();
+            limits.admit(blocks, bytes)
+        });
         self.tail.found = if self.keeps_by_time() { fitting.count() } else { 0 };
     }
 
@@ -151,8 +169,7 @@ impl Table {
             self.wake_all();
         }
         // Witnessed blocks stay until the witnesses' own tails have passed them, and must not hold their places so long.
-        let limits = self.limits();
-        let has_room = self.entries.len() <= limits.blocks && self.entries.bytes() <= limits.bytes;
+        let has_room = self.limits().admit(self.entries.len(), self.entries.bytes());
         let edge = self
             .witnessed_window()
             .filter(|_| has_room)
@@ -189,7 +206,7 @@ impl Table {
         }
         let mut passed = self.floor;
         for (&(height, _), entry) in self.entries.range(keys(Height::ZERO..=window.min(ceiling))) {
-            if blocks <= limits.blocks && bytes <= limits.bytes && entry.is_listed() {
+            if limits.admit(blocks, bytes) && entry.is_listed() {
                 // A block whose header has yet to come is as young as the next.
                 let previous = self.signed_previous(entry);
                 let is_young = |height| self.is_young(now, entry, height, inventories);
@@ -228,6 +245,6 @@ impl Table {
         let bytes = ((self.retain + SPARE_FILES) * largest) as u64;
         // A disk that was chosen for a window of small blocks must not fill up for the tail's sake.
         let half_of_disk = self.tail.disk_bytes.map_or(u64::MAX, |disk| disk / 2);
-        Limits { blocks: MOST_YOUNG_BLOCKS, bytes: bytes.min(half_of_disk) }
+        Limits { bytes, disk_bytes: half_of_disk }
     }
 }

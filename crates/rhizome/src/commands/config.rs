@@ -88,6 +88,12 @@ pub fn run(Args { action: Action::Check { options, disown } }: Args) -> anyhow::
         stdout(),
         "# While the client keeps up and no height is disputed, they take {usual} MiB."
     )?;
+    if let mib @ 1.. = mesh.most_bytes_beside_young_blocks() >> 20 {
+        writeln!(
+            stdout(),
+            "# On a fast chain of small blocks, their files may take {mib} MiB more."
+        )?;
+    }
     if roster.finality() == Finality::Host {
         let calls = [
             roster.clock().is_none().then_some("the position"),
