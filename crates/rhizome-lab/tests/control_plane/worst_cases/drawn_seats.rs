@@ -131,17 +131,18 @@ fn a_cut_that_grows_in_two_steps_leaves_nobody_outside_ready() {
     assert_eq!(ready_outside_a_quorum(&mut net, &seated, &plain), 0, "ready without the block");
 }
 
+/// One regular read of all the witnesses is due in this time.
 #[test]
-fn a_far_lookout_is_not_polled_again_while_its_answer_is_on_its_way() {
+fn a_far_witness_is_not_polled_again_while_its_answer_is_on_its_way() {
     let (mut net, seated, plain) = with_drawn_seats();
     let directs = crate::receipts::Directs::watch(&mut net);
-    let [near, far] = [5, 50].map(|delay_ms| {
-        net.nodes.iter_mut().for_each(|node| node.delay_ms = delay_ms);
-        net.run(8000);
-        let is_poll = |(from, to): &(usize, usize)| plain.contains(from) && seated.contains(to);
-        directs.take().0.into_iter().filter(is_poll).count()
-    });
-    assert!(far < near * 5 / 4, "{near} polls from near, and {far} from afar");
+    net.nodes.iter_mut().for_each(|node| node.delay_ms = 50);
+    net.run(25_000);
+    let is_poll = |(from, to): &(usize, usize)| plain.contains(from) && seated.contains(to);
+    let polls = Vec::from_iter(directs.take().0.into_iter().filter(is_poll));
+    let pairs = BTreeSet::from_iter(&polls).len();
+    assert!(pairs > plain.len() * seated.len() / 2, "only {pairs} pairs have had a poll");
+    assert!(polls.len() < pairs * 5 / 4, "{} polls for {pairs} pairs", polls.len());
 }
 
 #[test]
