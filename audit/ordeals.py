@@ -233,8 +233,8 @@ class Lineage(Migration, Patient):
 
     def refuses_rivals(self, name, last):
         self.expect_ready(name, self.honest)
-        for height in last, last - 1, last - 100, 21:
-            self.expect(f"{name}: other bytes at {height}", 409, self.clients[PRODUCER].put(height, b"a rival", why="rival"))
+        for height, refusal in (last, 409), (last - 1, 409), (last - 100, 409), (21, 410):
+            self.expect(f"{name}: other bytes at {height}", refusal, self.clients[PRODUCER].put(height, b"a rival", why="rival"))
 
     def tell(self):
         bed, older = self.bed, self.bed.binary

@@ -33,7 +33,7 @@ No passing test's seed was changed or carved out, no test's limit was raised, an
 | `Net::request`, and the tests that expect `forgotten` | It tells 424 from 503. | As strict. None may get a 404. |
 | `Net::tell`, the simulator's clients and the gate's `reach` | They give `from`. | As strict: `Reports` gives just what the old rule implied. So no random history has a host that omits it. |
 | The liar in `net.rs` and `lies.rs` | It answers stamped requests, and claims calm and inheritance. | Needed to keep its lies effective. `Net::forger` excuses no cut-off unless a test sets it. |
-| Tests on processes, and `audit/` | 410 for 409 `too_old`, and 202 with `publish_copies = 0`. | As strict. Where both refusals pass, the old 409 covered both codes. `Lineage` in `ordeals.py` still demands 409 for a pruned height, and may be outdated. |
+| Tests on processes, and `audit/` | 410 for 409 `too_old`, and 202 with `publish_copies = 0`. | As strict. Where both refusals pass, the old 409 covered both codes. `Lineage` in `ordeals.py` still demanded 409 for a pruned height. It now demands 410, and passes from 0.5.0. |
 | The devnet's recorder | A 202 or 410 is `Unknown`. | True of the new answers. A 410 loses the excuses of a refusal. |
 | `a_roster_that_was_put_outranks_*`, `config_check_warns_of_lists_*` | An edit waits, and three witnesses get a warning. | True replacements, with every old assertion that still applies. |
 | `a_full_disk_fetches_the_oldest_blocks_*` | The newer block is fetched too. | True. The rule that stalled is deleted, so it only guards against its return. |
