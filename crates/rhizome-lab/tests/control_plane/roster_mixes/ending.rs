@@ -34,6 +34,7 @@ impl Story {
             self.write(last);
         }
         self.recover()?;
+        self.demand_young_blocks()?;
         match self.cast.kind {
             Kind::Absent => self.announce_absent_witnesses(),
             Kind::Small => self.replace_one_of_three(),

@@ -63,6 +63,8 @@ enum Breach {
     /// The same, with other producers' blocks above it.
     AcceptedPushedOut,
     PrunedEarly,
+    PrunedYoung,
+    YoungUndelivered,
     /// A node is ready, long after it has lost the file of a delivered block.
     ReadyWithoutFile,
     /// A running node has refused the roster whose witnesses are in office.
@@ -117,6 +119,8 @@ enum Seen {
     RefusedRosters,
     ReplacedDisks,
     ReturnedQuorums,
+    /// Confirmed blocks that left a node's window while it was away: a chance for a needless gap.
+    BlocksMissedBeyondWindows,
 }
 
 /// The least that a hundred histories must have seen. Most are about half of what they do see.

@@ -79,10 +79,14 @@ impl Findings {
     pub fn assert_seen(&self, least: &[(Seen, usize)]) {
         for (seen, least) in least.iter().filter(|_| self.histories >= 50 && only_kind().is_none())
         {
-            let times = self.tally.0.get(seen).copied().unwrap_or(0);
+            let times = self.times(*seen);
             let is_enough = times >= least * self.histories / 100;
             assert!(is_enough, "too little happened: {seen:?} {times} times");
         }
+    }
+
+    pub fn times(&self, seen: Seen) -> usize {
+        self.tally.0.get(&seen).copied().unwrap_or(0)
     }
 
     fn add(&mut self, Plot { seed, kind, troubles, .. }: &Plot, story: Story) {

@@ -11,6 +11,7 @@ mod positions;
 mod promises;
 mod rosters;
 mod tests;
+mod young;
 
 use std::collections::BTreeSet;
 
@@ -20,6 +21,7 @@ use rand::{RngExt, SeedableRng};
 use self::judges::Judge;
 use self::positions::Host;
 use self::promises::Owed;
+use self::young::Ages;
 use super::Dice;
 use super::kind::Kind;
 use super::runs::Plot;
@@ -49,6 +51,8 @@ pub enum Trouble {
     Windows,
     /// Positions lag, stand still and fall, and rosters change who gives them.
     Positions,
+    /// The chain has [rushes](young), and nodes keep young blocks whatever their windows. Only [`Plot::fast`] has this.
+    Rushes,
 }
 
 /// What a wide history adds to a [`Story`].
@@ -59,6 +63,7 @@ pub struct Wide {
     judges: Vec<Option<Judge>>,
     hosts: Vec<Host>,
     owed: Owed,
+    ages: Ages,
     /// The highest height at the time when the troubles ended.
     calm_above: Option<u64>,
 }
@@ -79,6 +84,15 @@ impl Plot {
             has_tail: false,
         }
     }
+
+    /// A wide history with rushes, of a kind in which no witness is faulty or gone for good.
+    fn fast(seed: u64) -> Plot {
+        const SOUND: [Kind; 4] = [Kind::Crashes, Kind::Terms, Kind::Hasty, Kind::Small];
+        let mut plot =
+            Plot { kind: SOUND[seed as usize % SOUND.len()], has_tail: true, ..Plot::wide(seed) };
+        plot.troubles.get_or_insert_default().insert(Trouble::Rushes);
+        plot
+    }
 }
 
 impl Story {
@@ -94,6 +108,10 @@ impl Story {
             let outsiders = &mut self.net.nodes[self.cast.public..];
             outsiders.iter_mut().for_each(|node| node.config.retain_blocks = windows[0]);
         }
+        if self.has(Trouble::Rushes) {
+            let configs = self.net.nodes.iter_mut().map(|node| &mut node.config);
+            configs.for_each(|config| config.retain_seconds = Some(young::RETAIN_SECONDS));
+        }
         self.appoint_judges();
         self.draw_hosts();
     }
@@ -104,7 +122,7 @@ impl Story {
 
     /// What may happen beside the usual, and how often.
     pub fn wide_actions(&self) -> Vec<(f64, Action)> {
-        let all: [(Option<Trouble>, f64, Action); 11] = [
+        let all: [(Option<Trouble>, f64, Action); 12] = [
             (None, 0.5, Story::burst),
             (None, 0.7, Story::leave_some_behind),
             (None, 0.2, Story::pile_up_unconfirmed),
@@ -116,6 +134,7 @@ impl Story {
             (Some(Trouble::Files), 3.0, |story| story.once(Story::lose_files)),
             (Some(Trouble::Windows), 1.0, |story| story.at_running(Story::restart)),
             (Some(Trouble::Positions), 2.0, |story| story.at_running(Story::upset_position)),
+            (Some(Trouble::Rushes), 1.0, Story::rush),
         ];
         let applies = |trouble: Option<_>| trouble.map_or(self.is_wide(), |one| self.has(one));
         let actions = all.into_iter().filter(|&(trouble, ..)| applies(trouble));

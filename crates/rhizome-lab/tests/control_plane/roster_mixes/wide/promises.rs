@@ -77,6 +77,7 @@ impl Story {
         self.wide.owed.settled =
             self.settled().map_or(self.wide.owed.settled, |office| office.number);
         self.note(self.check_custody());
+        self.check_youth();
         for node in Vec::from_iter(self.cast.honest()) {
             let floor = self.net.nodes[node].disk.floor;
             let is_due = self.has_left_window(node, floor);

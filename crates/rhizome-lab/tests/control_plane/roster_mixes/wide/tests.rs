@@ -40,6 +40,17 @@ fn so_do_the_first_of_them_while_young_blocks_are_kept() {
 }
 
 #[test]
+fn histories_with_a_fast_chain_lose_no_young_block() {
+    let findings = play(seeds(0..12).map(Plot::fast), None);
+    assert!(
+        findings.breaches.is_empty(),
+        "the seeds that broke a promise: {:?}",
+        findings.breaches
+    );
+    assert!(findings.times(Seen::BlocksMissedBeyondWindows) >= 1000, "too little happened");
+}
+
+#[test]
 fn a_follower_that_has_lost_files_behind_a_short_window_gets_ready() {
     let findings = play([Plot::wide(100_161)].into_iter(), None);
     assert!(!findings.breaches.contains_key(&Breach::Stall), "found Stall");
