@@ -56,7 +56,19 @@ Blocks that 0.5.0 confirmed on one witness are safe after the upgrade, since eac
 
 Saving all denials, as we first meant to, is unsound: a backup brings a denial from before the block was confirmed, and the witness then forgets a confirmed block. So two limits apply.
 Only a witness with a third of the stake saves them, whose old disk is beyond the bound anyway. And a saved denial counts only while its giver names the block as merely inherited. To go wrong now takes such a backup and a lost disk at that giver.
-That rule has no model. `a_backup_does_not_refute_a_confirmed_block_by_a_denial_from_before_it` plays the history that breaks the simple one.
+`a_backup_does_not_refute_a_confirmed_block_by_a_denial_from_before_it` plays the history that breaks the simple rule.
+
+`prototypes/denials_model.py` searches every order in six networks of three and four witnesses, in two minutes. It allows faults within the bound, or one faulty witness of any weight. **Both limits are needed, and together they are enough.**
+
+| Saved denials | States | Networks in which a confirmed block is forgotten | Of them, within the bound |
+|---|--:|--:|--:|
+| None, as in 0.5.0 | 19,854 | 0 | 0 |
+| All | 392,746 | 6 | 2 |
+| All, counted while the giver is an heir | 381,715 | 1 | 1 |
+| A heavy witness's | 191,652 | 4 | 0 |
+| **A heavy witness's, counted while the giver is an heir** | 186,616 | **0** | 0 |
+
+The model has one block, one epoch, no liars and no doubted heights, and does not show that a stray is ever refuted. Its first version let a witness deny as soon as it had lost its disk, and so found even the first rule wrong.
 
 ## A signer's old record
 

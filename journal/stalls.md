@@ -18,7 +18,9 @@ Each was found by printing the stalled node's table, gate and inquiries.
 | D7 | 202,389 | A header waited for a place when its block was inherited. That gave it one, but the gate was not gone through again. | `Gate::show_inherited` reports each newly inherited header, and not only new ones. |
 | D8 | 203,277 | In a refounding by three empty disks, a liar that was no witness claimed an office in the new epoch. It was a third of the others, by heads. | Such a claim counts only from a witness. No honest member makes another. |
 
-D8 leaves [CO10](bugs/co10-members-without-stake-stop-a-founding.md)'s kind of lie: by reading, the same member could name a later epoch instead.
+`prototypes/founding_model.py` tries D8's one decision on every view, among up to seven members. Of 20,843 views in which an honest member shows that the epoch has a past, an empty witness starts anew in 574, with the cure as without it.
+Those take a quorum of lost disks. The cure leaves [CO10](bugs/co10-members-without-stake-stop-a-founding.md)'s kind of lie, but only among four members: the same outsider can name a later epoch, and one witness of four can claim either.
+Counting the witness's own head would end those stalls, and start wrongly in 169 more views, so it was not taken.
 
 The tests are in `crates/rhizome-lab/tests/control_plane/stalls.rs`, but for D3's in the mesh's `fetcher.rs` and D7's in its `gate/tests.rs`.
 
@@ -33,6 +35,11 @@ One for D1 handed a header over only where the gate had none, which would have l
 | 220,000 to 220,941 | `e801770e`, with all of them | 138,251 | **None of 942** |
 
 A history took 3.7 s of CPU on a crowded machine, so 5,000 need about five core-hours. **Those have not been played.** At the rate of 0.5.0, 942 would have shown no stall one time in 14, so they are weak evidence against a rarer cause.
+
+## Histories with a fast chain
+
+The wide histories seldom outran a window with the tail on, and demanded nothing of it. `Plot::fast` adds rushes of 200 blocks a second, while the nodes that a quorum can spare are away. No node may then prune a young block, and all must deliver those in the end.
+With `retain_seconds = 3` in place of 120, four seeds of four break both demands. The old seeds play as before. These histories have no faulty witness, since such neighbours may bring back the rule that counts.
 
 ## The handover
 
