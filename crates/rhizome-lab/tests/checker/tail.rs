@@ -6,7 +6,7 @@ use rhizome_lab::record::Fact;
 use crate::history::{Run, published};
 use crate::watermark::{error, gap, is_kept};
 
-/// Nodes keep four blocks, and younger ones than 120 s within the bytes of 34. Each takes a 16th more, so 31 fit.
+/// Nodes keep four blocks, and younger ones than 120 s within the bytes of 34. Each takes a 16th more, so 32 fit.
 fn run(blocks: u64) -> Run {
     Run::new(4, blocks).retaining_for(4, 120)
 }
@@ -31,8 +31,8 @@ fn a_block_must_be_served_until_it_is_old() {
 #[test]
 fn or_until_the_blocks_above_it_take_its_bytes() {
     let gone = |at| run(40).add(at, error(3, 410));
-    gone(published(34) - 0.1).breaks("catch-up", "410 for block 3 while it had to keep it");
-    is_kept(gone(published(34)));
+    gone(published(35) - 0.1).breaks("catch-up", "410 for block 3 while it had to keep it");
+    is_kept(gone(published(35)));
 }
 
 #[test]
@@ -42,7 +42,7 @@ fn a_smaller_largest_block_gives_fewer_bytes() {
             *max_block_size /= 2;
         }
     });
-    is_kept(halved.add(published(18), error(3, 410)));
+    is_kept(halved.add(published(19), error(3, 410)));
 }
 
 #[test]
@@ -77,6 +77,6 @@ fn a_young_block_in_reach_must_be_delivered() {
 fn one_out_of_reach_must_be_a_gap_once_it_is_old_or_has_no_room() {
     cut_off(missed(10), 40.0).end(150.0).breaks("catch-up", "neither delivered block 3");
     let crowded = |blocks| cut_off(missed(blocks), 95.0).retaining_for(4, 300).end(160.0);
-    is_kept(crowded(34));
-    crowded(35).breaks("catch-up", "neither delivered block 3");
+    is_kept(crowded(35));
+    crowded(36).breaks("catch-up", "neither delivered block 3");
 }
