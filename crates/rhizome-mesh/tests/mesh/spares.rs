@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
+use rhizome_mesh::Format::{self, Compact, Dense};
 use rhizome_mesh::wire::{Frame, PieceHead, STRIPES};
 use rhizome_mesh::{
     Block, Event, Height, Member, Mesh, Recovered, Ristretto, Roster, Schedule, Time,
@@ -31,11 +32,12 @@ struct Net {
     /// The relay gets no piece or manifest of the stripes below this.
     dead_lanes: usize,
     loss: f64,
+    format: Format,
 }
 
 impl Net {
     /// Gives the block that the producer has just been asked to publish.
-    fn publishing(mtu: usize, len: usize, dead_lanes: usize) -> (Net, Bytes) {
+    fn publishing((format, mtu): (Format, usize), len: usize, dead_lanes: usize) -> (Net, Bytes) {
         let mut members =
             vec![Member::producer(&identity(PRODUCER), address(PRODUCER), mtu).unwrap()];
         members
@@ -51,6 +53,7 @@ impl Net {
             absent: LATECOMER,
             dead_lanes,
             loss: 0.1,
+            format,
         };
         net.meshes = (0..3).map(|node| net.start(node, Recovered::default())).collect();
         net.run(5000);
@@ -63,7 +66,7 @@ impl Net {
 
     fn start(&mut self, node: usize, recovered: Recovered) -> Mesh<Ristretto> {
         let mut config = config(node, &self.roster);
-        config.tuning.parity_share = Some(0.08);
+        (config.tuning.parity_share, config.tuning.format) = (Some(0.08), self.format);
         Mesh::new(self.now, config, recovered, self.rng.random()).unwrap()
     }
 
@@ -130,8 +133,8 @@ impl Net {
 
 /// Returns how many generations the relay restored.
 #[track_caller]
-fn relay_then_serve(mtu: usize, len: usize, dead_lanes: usize) -> u64 {
-    let (mut net, block) = Net::publishing(mtu, len, dead_lanes);
+fn relay_then_serve(coding: (Format, usize), len: usize, dead_lanes: usize) -> u64 {
+    let (mut net, block) = Net::publishing(coding, len, dead_lanes);
     net.run(1500);
     net.assert_stored(RELAY, &block);
 
@@ -146,40 +149,55 @@ fn relay_then_serve(mtu: usize, len: usize, dead_lanes: usize) -> u64 {
     restored
 }
 
-/// These stripes hold 14 generations, so nearly every spare has to be made and sent.
+/// These stripes hold 14 or 12 generations, so nearly every spare has to be made and sent.
 #[test]
 fn a_block_is_delivered_without_two_of_its_lanes_and_served_from_disk_with_them() {
-    assert!(relay_then_serve(1500, 8 << 20, 2) >= 14);
+    assert!(relay_then_serve((Dense, 1500), 8 << 20, 2) >= 14);
+    assert!(relay_then_serve((Compact, 1500), 8 << 20, 2) >= 12);
 }
 
 #[test]
 fn a_relay_checks_one_signature_for_each_group_at_the_least_mtu_and_through_loss() {
     // The header, the groups of the sources, and one of parity.
-    for (mtu, checks) in [(1280, 1 + 9 + 1), (1500, 1 + 8 + 1)] {
-        let (mut net, block) = Net::publishing(mtu, 8 << 20, 1);
+    for (coding, checks, in_lane) in [
+        ((Dense, 1280), 1 + 9 + 1, 7),
+        ((Dense, 1500), 1 + 8 + 1, 7),
+        ((Compact, 1280), 1 + 8 + 1, 8),
+        ((Compact, 1500), 1 + 7 + 1, 6),
+    ] {
+        let (mut net, block) = Net::publishing(coding, 8 << 20, 1);
         net.loss = 0.3;
         net.run(1500);
         net.assert_stored(RELAY, &block);
-        assert!(net.meshes[RELAY].counters().restored_generations >= 7);
-        assert_eq!(net.checks, checks);
+        assert!(net.meshes[RELAY].counters().restored_generations >= in_lane);
+        assert_eq!(net.checks, checks, "{coding:?}");
     }
 }
 
 #[test]
 fn the_smallest_block_with_a_spare_can_do_without_a_generation_at_any_mtu() {
-    for (mtu, piece) in [(1280, 1102), (1500, 1323), (9000, 8694)] {
-        assert_eq!(relay_then_serve(mtu, 12 * 32 * piece + 1, 1), 1);
-        assert_eq!(relay_then_serve(mtu, 12 * 32 * piece, 0), 0);
+    for (coding, piece) in [
+        ((Dense, 1280), 1102),
+        ((Dense, 1500), 1323),
+        ((Dense, 9000), 8694),
+        ((Compact, 1280), 1197),
+        ((Compact, 1500), 1417),
+        ((Compact, 9000), 8820),
+    ] {
+        assert_eq!(relay_then_serve(coding, 12 * 32 * piece + 1, 1), 1);
+        assert_eq!(relay_then_serve(coding, 12 * 32 * piece, 0), 0);
     }
 }
 
 #[test]
 fn a_last_generation_of_any_length_is_restored() {
-    for last in [1, 1323, 1324, 31 * 1323] {
-        let len = 32 * 31 * 1323 + last;
+    let lengths = |(format, piece): (Format, usize)| {
+        [1, piece, piece + 1, 31 * piece].map(|last| ((format, 1500), 32 * 31 * piece + last))
+    };
+    for (coding, len) in [(Dense, 1323), (Compact, 1417)].into_iter().flat_map(lengths) {
         // Under loss, parity may overtake the repair of one more generation.
-        assert!((2..=3).contains(&relay_then_serve(1500, len, 1)));
-        let (mut net, block) = Net::publishing(1500, len, 1);
+        assert!((2..=3).contains(&relay_then_serve(coding, len, 1)));
+        let (mut net, block) = Net::publishing(coding, len, 1);
         net.loss = 0.0;
         net.run(1500);
         net.assert_stored(RELAY, &block);
@@ -190,7 +208,7 @@ fn a_last_generation_of_any_length_is_restored() {
 #[test]
 fn a_producer_that_restarts_in_mid_block_makes_spares_that_fit_what_it_had_sent() {
     for has_disk in [true, false] {
-        let (mut net, block) = Net::publishing(1500, 3 << 20, 1);
+        let (mut net, block) = Net::publishing((Compact, 1500), 3 << 20, 1);
         net.run(40);
         let header = net.meshes[RELAY].header(Height(1)).unwrap().clone();
         assert!(net.meshes[RELAY].counters().innovative_bytes > 0 && net.disks[RELAY].is_none());

@@ -33,7 +33,10 @@ fn a_streams_manifests_hold_under_no_header_that_a_relay_signs() {
     let fields = whole.header.fields().clone();
     let forged = Header {
         signer: Some(identity(2).key()),
-        geometry: Geometry::new(GROUP, fields.geometry.width()).unwrap().streamed(),
+        geometry: Geometry::new(GROUP, fields.geometry.width())
+            .unwrap()
+            .in_format(fields.geometry.format())
+            .streamed(),
         hash: BlockHash::of(&bytes[..GROUP]),
         ..fields
     };

@@ -24,7 +24,10 @@ fn sign(header: Header) -> SignedHeader {
 }
 
 fn with(segment: &Header, len: usize, nonce: [u8; 8], is_open: bool) -> Header {
-    let geometry = Geometry::new(len, segment.geometry.width()).unwrap().streamed();
+    let geometry = Geometry::new(len, segment.geometry.width())
+        .unwrap()
+        .in_format(segment.geometry.format())
+        .streamed();
     Header { geometry, stream: Some(Stream { nonce, is_open }), ..segment.clone() }
 }
 
@@ -93,7 +96,7 @@ fn empty_streams_at_every_height_take_little_room_and_delay_no_honest_block() {
     for height in 2..=12 {
         net.inject(
             FAR,
-            &sign(Header { height: Height(height), ..with(&segment, 25 * GROUP, [9; 8], true) }),
+            &sign(Header { height: Height(height), ..with(&segment, 23 * GROUP, [9; 8], true) }),
         );
         net.run(20);
         assert_eq!(in_memory(&net), 3.min(height as usize));

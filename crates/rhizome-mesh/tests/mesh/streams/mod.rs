@@ -12,10 +12,10 @@ use rhizome_mesh::{BlockHash, BlockName, Height, PublishError};
 use self::net::{FAR, Host, Net, OTHER, PRODUCER, block};
 
 const ONE: Height = Height(1);
-const LEN: usize = 2_000_000;
+const LEN: usize = 2_140_000;
 const HALF: usize = LEN / 2;
 /// The bytes in a group of generations, at which a segment may end.
-const GROUP: usize = 8 * 31 * 1323;
+const GROUP: usize = 8 * 31 * 1417;
 
 fn assert_no_evidence(net: &Net) {
     assert!(net.hosts.iter().all(|host| host.evidence.is_empty()));

@@ -88,8 +88,9 @@ fn all_that_an_honest_producer_saves_is_true_of_one_block_whatever_its_clients_d
 fn draw_header(rng: &mut SmallRng, segment: &Header) -> SignedHeader {
     let is_open = rng.random_bool(0.9);
     let tail = if is_open { 0 } else { rng.random_range(0..GROUP) };
-    let groups = if rng.random() { rng.random_range(1..8) } else { rng.random_range(1..25) };
+    let groups = if rng.random() { rng.random_range(1..8) } else { rng.random_range(1..23) };
     let geometry = Geometry::new(groups * GROUP + tail, segment.geometry.width()).unwrap();
+    let geometry = geometry.in_format(segment.geometry.format());
     let parity = if is_open { 0 } else { rng.random_range(0..=geometry.max_parity()) };
     let nonce = if rng.random_bool(0.9) { segment.stream.unwrap().nonce } else { [9; 8] };
     let pace = *[0, 1, 1000, 1_000_000, u32::MAX].choose(rng).unwrap();
