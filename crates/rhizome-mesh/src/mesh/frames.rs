@@ -115,6 +115,7 @@ impl<B: Backend> Mesh<B> {
             Frame::NamesRequest(request) => {
                 if request.is_for_office && self.witnesses().contains(&key) {
                     self.epochs.calm_since = now;
+                    self.skip_survey.handle_return();
                 }
                 let (epochs, table) = (&self.epochs, &self.table);
                 let seat = (epochs.post(), epochs.limits());

@@ -83,6 +83,11 @@ impl SkipSurvey {
         }
     }
 
+    /// A witness is about to take office, and may have the word that the open skips lack.
+    pub fn handle_return(&mut self) {
+        self.retry_after = LEAST_PAUSE;
+    }
+
     /// Gives the table what the answers prove, begins a survey if one is due, and returns the requests to send.
     /// This node vouches for none of the heights that it has `closed`.
     pub fn handle_upkeep(
