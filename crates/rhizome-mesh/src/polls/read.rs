@@ -328,14 +328,16 @@ impl Read {
         (fewest, near): (usize, Height),
         asker: &Asker,
     ) -> Height {
-        let newest = |key: &PublicKey| reached(self.voters.get(key)?.latest.as_ref()?);
-        let mut heights = Vec::from_iter(self.voters.keys().filter_map(newest));
+        let answers = self.answers().filter_map(|(key, answer)| Some((key, reached(answer)?)));
+        let answers = Vec::from_iter(answers);
+        let mut heights = Vec::from_iter(answers.iter().map(|&(_, height)| height));
         heights.sort_unstable_by_key(|&height| Reverse(height));
         let Some(&highest) = heights.get(fewest - 1) else { return Height::ZERO };
         // Most members agree, and each test weighs the whole panel.
         heights.dedup();
         let too_high = heights.partition_point(|&height| {
-            let votes = &|key: &PublicKey| newest(key) >= Some(height);
+            let votes =
+                &among(answers.iter().filter(|it| it.1 >= height).map(|&(key, _)| key).collect());
             !self.panel.can_lead(votes)
                 || height > near && !self.panel.can_lead_far(votes, asker.is_settled)
         });
@@ -375,11 +377,15 @@ impl Read {
         kind: fn(&Voter) -> &Option<Answer>,
         test: impl Fn(&Answer) -> bool,
     ) -> impl Fn(&PublicKey) -> bool {
-        move |key| {
-            let answer = self.voters.get(key).and_then(|voter| kind(voter).as_ref());
-            answer.is_some_and(|answer| answer.is_vote && test(answer))
-        }
+        let passes = |voter| kind(voter).as_ref().is_some_and(|vote| vote.is_vote && test(vote));
+        among(self.voters.iter().filter(|(_, voter)| passes(voter)).map(|(key, _)| *key).collect())
     }
+}
+
+/// Whether a key is one of these, which are in order. Every upkeep weighs the whole panel several times, and a search
+/// of the voters for each member would touch all their records each time.
+fn among(keys: Vec<PublicKey>) -> impl Fn(&PublicKey) -> bool {
+    move |key| keys.binary_search(key).is_ok()
 }
 
 impl Voter {

@@ -79,7 +79,8 @@ impl WitnessSet {
 
     /// The members that pass a test, with the same weights.
     pub fn filter(&self, stays: impl Fn(&PublicKey) -> bool) -> WitnessSet {
-        self.iter().filter(|(key, _)| stays(key)).collect()
+        let weights = Vec::from_iter(self.iter().filter(|(key, _)| stays(key)));
+        WitnessSet { total: self.weight(stays), weights }
     }
 
     /// The same for two sets only if they have the same keys and weights.
