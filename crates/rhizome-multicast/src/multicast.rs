@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rhizome_link::{Class, Offer, PeerId, QUIET, Route, Sending, Time, ip_overhead};
 use rhizome_overlay::Overlay;
 use rhizome_wire::names::Height;
-use rhizome_wire::wire::{Advert, Frame, may_wait, piece_wire_bytes};
+use rhizome_wire::wire::{Advert, Frame, is_piece, may_wait, piece_wire_bytes};
 
 use crate::backend::Backend;
 use crate::config::{Config, ConfigError};
@@ -146,15 +146,20 @@ impl<B: Backend> Multicast<B> {
             self.out.uplink.hold_old(self.slack.review(now, is_passing));
         }
 
+        let tuning = &self.config.tuning;
+        let stretches = self.transfers.busy().filter_map(|transfer| transfer.stretch(now));
+        let stretch = stretches.reduce(f32::min).filter(|_| tuning.preview.lean);
+        self.tick.set_stretch(stretch.unwrap_or(1.0));
         let is_ending = (self.transfers.busy())
-            .any(|transfer| transfer.is_ending() && transfer.block().lacking() > 0);
+            .any(|transfer| transfer.is_ending(tuning) && transfer.block().lacking() > 0);
         let Neighbourhood { socket, congestion, .. } = &self.around;
         let rate = congestion.uplink_rate().max(congestion.downlink_rate());
         self.tick.begin_turn(socket.read_through(now), is_ending, rate);
 
         // A block's last pieces are on the way to its delivery, also once they are all here.
-        let is_pressing = (self.transfers.busy())
-            .any(|transfer| transfer.is_ending() && transfer.block().stage() == Stage::Gathering);
+        let is_pressing = (self.transfers.busy()).any(|transfer| {
+            transfer.is_ending(tuning) && transfer.block().stage() == Stage::Gathering
+        });
         self.intake.set_patience(if is_pressing {
             Duration::ZERO
         } else {
@@ -192,6 +197,11 @@ impl<B: Backend> Multicast<B> {
         (self.transfers.busy().map(Transfer::poll_timeout).fold(timers, Time::min))
             .min(self.out.uplink.poll_timeout())
             .min(self.intake.poll_timeout(&self.around))
+    }
+
+    /// The time between two reviews of the requests.
+    pub fn review_period(&self) -> Duration {
+        self.tick.stretched(Timer::Review.period())
     }
 
     /// Until when the driver may sleep through datagrams and timers.
@@ -389,8 +399,11 @@ impl<B: Backend> Multicast<B> {
         while outgoing.class == Class::Bulk
             && let Some(run) = self.poll_sequel(now, outgoing)
         {
-            // The datagrams of one send must be of one size.
-            if run.frames[0] != outgoing.frames[0] || run.frame_len != outgoing.frame_len {
+            // The datagrams of one send must be of one size. A short head's first byte is more than its kind.
+            let are_pieces = is_piece(&run.frames) && is_piece(&outgoing.frames);
+            let is_alike = run.frames[0] == outgoing.frames[0]
+                || (are_pieces && self.config.tuning.preview.lean);
+            if !is_alike || run.frame_len != outgoing.frame_len {
                 self.sequel = Some(run);
                 return;
             }

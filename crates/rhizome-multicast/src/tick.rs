@@ -20,15 +20,31 @@ const LEAST_PIECES: usize = 2 * GENERATION_PIECES;
 /// A flow ends after so many ticks without a piece. More would wake the driver more often than datagrams do.
 const EMPTY_TICKS: u32 = 4;
 
-#[derive(Default)]
 pub(crate) struct Tick {
     /// The pieces that have come or gone in this flow.
     pieces: usize,
     flowed_at: Time,
     next: Time,
+    stretch: f32,
+}
+
+impl Default for Tick {
+    fn default() -> Self {
+        Tick { pieces: 0, flowed_at: Time::ZERO, next: Time::ZERO, stretch: 1.0 }
+    }
 }
 
 impl Tick {
+    /// The blocks come so many times more slowly than they are sent, so a tick that much longer brings as many bytes.
+    pub fn set_stretch(&mut self, stretch: f32) {
+        self.stretch = stretch;
+    }
+
+    /// A period of work on those blocks.
+    pub fn stretched(&self, period: Duration) -> Duration {
+        period.mul_f64(self.stretch.into())
+    }
+
     pub fn record_pieces(&mut self, now: Time, pieces: usize) {
         self.pieces += pieces;
         self.flowed_at = now;
@@ -36,17 +52,21 @@ impl Tick {
 
     /// Sets the next tick, in a turn that began at `now`. The line has this rate.
     pub fn begin_turn(&mut self, now: Time, is_ending: bool, bits_per_s: u64) {
-        if now - self.flowed_at > PERIOD * EMPTY_TICKS {
+        if now - self.flowed_at > self.stretched(PERIOD) * EMPTY_TICKS {
             self.pieces = 0;
         }
-        let period = period(bits_per_s) / if is_ending { 2 } else { 1 };
+        let period = self.stretched(period(bits_per_s)) / if is_ending { 2 } else { 1 };
         self.next = if self.pieces < LEAST_PIECES { now } else { now + period };
     }
 
     /// How long work may wait for more of its kind: while there is a tick, just less than that, so
     /// that the next one finds the work due.
     pub fn patience(&self, bits_per_s: u64) -> Duration {
-        if self.pieces < LEAST_PIECES { Duration::ZERO } else { period(bits_per_s) * 3 / 4 }
+        if self.pieces < LEAST_PIECES {
+            Duration::ZERO
+        } else {
+            self.stretched(period(bits_per_s)) * 3 / 4
+        }
     }
 
     /// Brings the next tick forward to this time, unless it comes sooner.
@@ -83,5 +103,14 @@ mod tests {
         assert_eq!(sleeps_us(64, 17, false, 300), 0);
         assert_eq!(sleeps_us(64, 0, true, 300), 2000);
         assert_eq!(sleeps_us(64, 0, false, 1000), 1920);
+    }
+
+    #[test]
+    fn a_slow_block_stretches_the_tick_and_the_wait_for_a_batch() {
+        let mut tick = Tick::default();
+        tick.record_pieces(at(0), LEAST_PIECES);
+        tick.set_stretch(2.5);
+        tick.begin_turn(at(30), false, 300_000_000);
+        assert_eq!((tick.next(), tick.patience(300_000_000).as_micros()), (at(40), 7500));
     }
 }

@@ -236,8 +236,11 @@ impl<B: Backend> Mesh<B> {
             self.refresh_links(now);
             let is_committing = self.commit_ahead(now);
             let is_arriving = self.fetcher.review_requests(now, &self.table, &mut self.multicast);
-            let next =
-                if is_arriving || is_committing { now + Timer::Review.period() } else { Time::MAX };
+            let next = if is_arriving || is_committing {
+                now + self.multicast.review_period()
+            } else {
+                Time::MAX
+            };
             self.multicast.out.timers.set(Timer::Review, next);
         }
         if now >= self.multicast.around.congestion.poll_timeout() {

@@ -25,6 +25,7 @@ mod passing;
 mod peer_set;
 mod seeding;
 mod spread;
+mod stretch;
 #[cfg(test)]
 mod tests;
 mod upload;
@@ -55,6 +56,7 @@ pub use self::upload::Link;
 use self::upload::{Run, STANDSTILL, Upload};
 use self::view::{DEADLINE, View};
 use crate::backend::{Backend, Undecodable};
+use crate::config::Tuning;
 use crate::event::Block;
 use crate::job::{Challenge, Opened, Restored, Task, Ticket};
 use crate::neighbourhood::Neighbourhood;
@@ -260,8 +262,15 @@ impl<B: Backend> Transfer<B> {
     }
 
     /// Whether the block's last generations have begun to arrive.
-    pub fn is_ending(&self) -> bool {
-        self.is_ending
+    pub fn is_ending(&self, tuning: &Tuning) -> bool {
+        // On crowded machines the quickest stripe ends while half of the block is still to come.
+        self.is_ending && (!tuning.preview.lean || self.assembly.lacking() <= stretch::LAST_ROUND)
+    }
+
+    /// By how much the periods of work on the block [`stretch`], if it is live and still arriving.
+    pub fn stretch(&self, now: Time) -> Option<f32> {
+        let block = &self.assembly;
+        (block.is_live(now) && block.lacking() > 0).then(|| stretch::of(block, now))
     }
 
     /// At the producer, whether each source generation has reached some neighbour.

@@ -8,6 +8,7 @@ use rhizome_wire::wire::{Advertised, STRIPES};
 
 use super::assembly::Assembly;
 use super::availability::Availability;
+use super::stretch;
 use crate::backend::Backend;
 use crate::config::Tuning;
 use crate::neighbourhood::Neighbourhood;
@@ -27,6 +28,8 @@ pub(super) const SHORT: Duration = Duration::from_millis(60);
 const NEWS_SHARE: usize = 6;
 /// How many feedback frames tell each piece of news. At 30 % loss all are lost once in 120 times.
 const FRAMES_PER_NEWS: u32 = 4;
+/// On a block that comes slowly, a piece of news has up to so many times fewer frames.
+const MOST_STRETCH: f32 = 2.0;
 /// The longest period of feedback on an unfinished block.
 const SLOWEST_FEEDBACK: Duration = Duration::from_millis(200);
 /// A peer from which nothing has come in this many periods of feedback is [out](View::is_out).
@@ -124,7 +127,10 @@ impl<'a, B: Backend> View<'a, B> {
             return ms(self.tuning.feedback_ms);
         }
         let since = self.block.completed_since(self.block.sources().div_ceil(NEWS_SHARE));
+        let stretch =
+            if self.tuning.preview.lean { stretch::of(self.block, self.now) } else { 1.0 };
         ((self.now - since) / FRAMES_PER_NEWS)
+            .mul_f64(stretch.min(MOST_STRETCH).into())
             .min(SLOWEST_FEEDBACK)
             .max(ms(self.tuning.feedback_ms))
     }

@@ -86,6 +86,11 @@ pub const MAX_DIRECT_FRAME: usize = 935;
 /// The usual bytes around a piece's payload: IP, UDP, the link, the frame and the coefficients.
 const PIECE_OVERHEAD: usize = 90;
 
+/// Whether a payload is a piece, with either form of head.
+pub fn is_piece(payload: &[u8]) -> bool {
+    matches!(payload.first(), Some(&(PIECE | SHORT_PIECE..)))
+}
+
 /// Whether a link's payload need not wake its receiver: a keepalive, or frames that only the upkeep acts on.
 pub fn may_wait(payload: &[u8]) -> bool {
     frames_in(payload).all(|frame| {

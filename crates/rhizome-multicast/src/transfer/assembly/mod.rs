@@ -20,7 +20,7 @@ use rhizome_codec::{Coefficients, GENERATION_PIECES, Geometry};
 use rhizome_link::{PeerId, Time};
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::manifest::Manifest;
-use rhizome_wire::wire::RankReport;
+use rhizome_wire::wire::{RankReport, STRIPES};
 
 pub use self::generation::{Arrival, Generation};
 use crate::backend::{Backend, Shape, Undecodable};
@@ -302,6 +302,12 @@ impl<B: Backend> Assembly<B> {
     pub fn completed_since(&self, count: usize) -> Time {
         let since = self.completions.iter().nth_back(count - 1).copied().unwrap_or(self.opened_at);
         since.max(self.born.unwrap_or(Time::ZERO))
+    }
+
+    /// The time from one generation to the next as they have lately come, but no less than the producer states.
+    pub fn pace(&self, now: Time) -> Duration {
+        let recent = self.complete().clamp(1, 2 * STRIPES);
+        self.header().fields().pace.max((now - self.completed_since(recent)) / recent as u32)
     }
 
     /// How long the block has waited for its peers without progress. This is zero for a block that

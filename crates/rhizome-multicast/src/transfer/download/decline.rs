@@ -95,8 +95,7 @@ impl<'a, B: Backend> Forecast<'a, B> {
         {
             return None;
         }
-        let (recent, stated) = (block.complete().min(2 * STRIPES), view.seeding_time(1));
-        let pace = stated.max((view.now - block.completed_since(recent)) / recent as u32);
+        let (pace, stated) = (block.pace(view.now), view.seeding_time(1));
         // Waiting is free for a node that is ahead of the farthest. And where the block comes more slowly than its
         // producer sends it, cores or lines are full, so that one more generation would delay all the others.
         let everywhere_at = born + view.at_root(block.sources()) + ms(view.tree_delay_ms());
