@@ -34,6 +34,8 @@ const WIND_DOWN: Duration = Duration::from_millis(300);
 pub(crate) struct InSlack {
     /// The useful pieces of old blocks that each neighbour has sent in about the last [`RATE_OVER`] of slack.
     pub(super) pieces: PerSlot<f32>,
+    /// When a block was last sought, if one was at the last review. Its pieces come outside the slack too.
+    sought_at: Option<Time>,
     slack: Slack,
     rhythm: Rhythm,
     focus: Focus,
@@ -56,6 +58,7 @@ impl InSlack {
             }
         }
         let mut windows = self.windows(now, around);
+        self.sought_at = is_any_sought.then_some(now);
         if is_any_sought {
             windows = windows.map(|window| window.max(SOUGHT_WINDOW));
         } else if self.rhythm.is_block_near(now) {
@@ -79,7 +82,8 @@ impl InSlack {
 
     /// A sender's rate is kept while old blocks wait, so each stretch of slack begins at full speed.
     fn windows(&mut self, now: Time, around: &Neighbourhood) -> PerSlot<usize> {
-        let kept = (-self.slack.open_for(now).div_duration_f32(RATE_OVER)).exp();
+        let pulled_for = self.sought_at.map_or(self.slack.open_for(now), |at| now - at);
+        let kept = (-pulled_for.div_duration_f32(RATE_OVER)).exp();
         self.pieces.iter_mut().for_each(|pieces| *pieces *= kept);
         let least = LEAST_WINDOWS / around.neighbours.len().max(1);
         std::array::from_fn(|slot| {

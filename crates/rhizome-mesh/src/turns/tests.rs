@@ -138,3 +138,15 @@ fn any_other_node_takes_all_live_blocks_at_once() {
     node.open(1, Some(5000));
     assert_eq!(node.review(5000).focus, None);
 }
+
+#[test]
+fn the_window_of_a_sought_block_follows_its_senders_rate_however_long_it_takes() {
+    let mut node = Node::new();
+    let windows = Vec::from_iter((0..2500).step_by(5).map(|ms| {
+        (0..32).for_each(|_| node.turns.record_piece(0, || false));
+        let Multicast { transfers, around, .. } = &node.multicast;
+        node.turns.review(at(ms), (&node.table, transfers), around, true).windows[0]
+    }));
+    // The sender brings 28 generations in two round trips and the window's slack.
+    assert_eq!([windows[300], windows[499]], [16 + 27; 2]);
+}
