@@ -8,9 +8,9 @@ Of the 20 seeds, 15 and 18 were over 1.25. The highest p99 was 1,036 ms, so `on-
 **Cause.** By reading, [a flattener's rows](m01-valid-pieces-never-decode.md) show only when a decode fails. Honest relays pass them on, so nobody is blamed, and each block pays for a repair.
 The cost of `chaos` was not traced. A fifth of that scenario's nodes are hostile.
 
-**Fix.** None. Refusing long rows on arrival was no quicker, and refused honest rows too.
+**Fix.** The compact format, which producers now use, has no room for a flattener's rows. For dense blocks there is none. Refusing long rows on arrival was no quicker, and refused honest rows too.
 
-**Test.** `a_flattener_adds_at_most_a_quarter_to_the_p99` and `three_liars_add_at_most_a_quarter_to_the_p99` in `crates/rhizome-lab/tests/attacks.rs` are expected to fail. On seed 1, with three blocks, the p99 rises from 370 to 642 ms and from 386 to 570 ms.
+**Test.** `a_flattener_adds_at_most_a_quarter_to_the_p99_of_dense_blocks` and `three_liars_add_at_most_a_quarter_to_the_p99` in `crates/rhizome-lab/tests/attacks.rs` are expected to fail. On seed 1, with three blocks, the p99 rises from 370 to 642 ms and from 386 to 570 ms.
 
 **Cost.** None.
 

@@ -38,7 +38,8 @@ pub(super) struct Audit {
     exhibits: BTreeMap<Place, Vec<Exhibit>>,
     queue: VecDeque<(Time, Place)>,
     manifests: BTreeMap<Place, Vec<Bytes>>,
-    generators: BTreeMap<PeerId, Option<Generators>>,
+    /// By producer and width, which may differ from one block to the next.
+    generators: BTreeMap<(PeerId, usize), Option<Generators>>,
     rng: StdRng,
 }
 
@@ -91,7 +92,7 @@ impl Audit {
         let shape =
             (generation < geometry.generations()).then(|| Shape::of(geometry, generation))?;
         let producer = self.roster.find(&header.fields().producer)?;
-        let generators = self.generators.entry(producer).or_insert_with(|| {
+        let generators = self.generators.entry((producer, shape.width)).or_insert_with(|| {
             Ristretto::generators(&self.roster.member(producer).generators, shape.width)
         });
 
