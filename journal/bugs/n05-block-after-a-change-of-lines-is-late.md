@@ -24,3 +24,5 @@ Since the epochs, the fall to 200 Mbit/s is on time on seeds 22 to 120, at up to
 At `54551e2d` seed 13 took 1,539 ms, because receivers cut their downlinks to 105 Mbit/s for what the senders' uplinks had dropped. Drops with no queue, under a load that does not fill the limit,
 now leave a downlink its best throughput of the last 3 s, up to 200 Mbit/s. Seeds 1 to 17 take 1,035 to 1,426 ms, and the first test has lost its expected failure too.
 That rule was not measured apart from the others of [shares](../shares.md), and the slack is only 74 ms. On six builds with it, seed 13 took 1,397 to 1,441 ms.
+
+With the compact format seed 60 was late. [Relays now cut deeper](../seeds-of-the-compact-format.md) when a queue overflows.

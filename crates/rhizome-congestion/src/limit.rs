@@ -584,10 +584,15 @@ impl Limit {
         // Drops under a light load show that the limit is far too high, and not by how much.
         let is_far_above =
             is_paced && !sample.is_train && !self.is_filled(sample) && self.is_dropping(&evidence);
-        let most = if is_far_above { self.peak.rate().max(FIRST_GUESS) } else { f64::MAX };
+        let is_overrun = self.is_overrun(sample);
+        let most = match (is_overrun, is_far_above) {
+            (true, _) => carried.max(FIRST_GUESS),
+            (false, true) => self.peak.rate().max(FIRST_GUESS),
+            (false, false) => f64::MAX,
+        };
         let strain = Strain {
             at: now,
-            weight: if self.policy.is_shared && is_enough {
+            weight: if (self.policy.is_shared && is_enough) || is_overrun {
                 HOLD
             } else if is_certain || (is_flood && passed < 0.5) {
                 HOLD / 2
@@ -605,6 +610,19 @@ impl Limit {
         self.strains.push_front(strain);
         self.streak = (self.streak + 1).min(self.strains.len());
         strain
+    }
+
+    /// Whether blocks have overflowed the queue of a fast uplink, by more than random loss could explain. One such
+    /// sample has measured the line, which may have fallen far below its peak.
+    fn is_overrun(&self, sample: &Sample) -> bool {
+        let evidence = sample.common.at_best;
+        self.policy.is_paced
+            && !sample.is_train
+            && !self.has_rival()
+            && sample.limit > 2.0 * FIRST_GUESS
+            && self.is_dropping(&evidence)
+            && evidence.survival < LEAST_RANDOM_SURVIVAL
+            && evidence.queue_exceeds(SLIGHT_QUEUE / 2.0)
     }
 
     /// The lowest capacity that a congested sample can show. It is above [`FLOOR`] if the sample has not
@@ -989,6 +1007,19 @@ mod tests {
     fn two_samples_of_a_flood_cut_a_fast_uplink_but_not_below_the_first_guess() {
         assert_eq!(uplink_after(2000.0, &[filled(2000.0, 0.15, 0.0); 2]), 300.0);
         assert_eq!(uplink_after(2000.0, &[filled(2000.0, 0.02, 0.0); 2]), 200.0);
+    }
+
+    #[test]
+    fn one_sample_that_overflows_a_fast_uplinks_queue_cuts_it_to_what_was_carried() {
+        let light = |survival, queue_ms| Sample {
+            offered: 600.0 * MBIT,
+            ..filled(2000.0, survival, queue_ms)
+        };
+        assert_eq!(uplink_after(2000.0, &[light(0.5, 3.0)]), 300.0);
+        assert_eq!(uplink_after(2000.0, &[light(0.1, 3.0)]), 200.0);
+        // Either may be a burst of random loss.
+        assert_eq!(uplink_after(2000.0, &[light(0.5, 0.0)]), 2000.0);
+        assert_eq!(uplink_after(2000.0, &[light(0.7, 3.0)]), 2000.0);
     }
 
     #[test]
