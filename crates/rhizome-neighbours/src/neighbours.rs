@@ -178,6 +178,8 @@ pub struct Neighbours {
     departed: VecDeque<(PeerId, Time)>,
     /// When a source that has since left was last heard.
     heard_at: Time,
+    /// When a neighbour last left because it had failed.
+    failed_at: Option<Time>,
 }
 
 impl Neighbours {
@@ -277,6 +279,9 @@ impl Neighbours {
     /// Frees a slot. A neighbour that has not `failed` counts as [draining](Self::draining).
     pub fn leave(&mut self, now: Time, slot: Slot, failed: bool) {
         self.heard_at = self.heard_at();
+        if failed {
+            self.failed_at = Some(now);
+        }
         if let Some(Neighbour { id, .. }) = self.slots.remove(slot)
             && !failed
         {
@@ -288,7 +293,17 @@ impl Neighbours {
 
     /// Whether the node has gained all of its links so lately that its trees are still forming.
     pub fn are_all_new(&self, now: Time) -> bool {
-        self.slots.values().all(|neighbour| now - neighbour.joined_at < ON_TIME)
+        self.are_all_younger(now, ON_TIME)
+    }
+
+    /// Whether every link is under this `age`.
+    pub fn are_all_younger(&self, now: Time, age: Duration) -> bool {
+        self.slots.values().all(|neighbour| now - neighbour.joined_at < age)
+    }
+
+    /// Whether a neighbour has failed within this time.
+    pub fn has_one_failed(&self, now: Time, within: Duration) -> bool {
+        self.failed_at.is_some_and(|at| now - at < within)
     }
 
     /// Copies the links' estimates, which are read far more often than they change.

@@ -6,6 +6,7 @@ use rhizome_codec::{Format, GENERATION_PIECES, Geometry, POINT_BYTES};
 use rhizome_link::{BULK_OVERHEAD, ip_overhead};
 use rhizome_multicast::config::Config;
 use rhizome_multicast::neighbourhood::Neighbourhood;
+use rhizome_multicast::neighbours::Neighbours;
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Binding, PieceHead, piece_wire_bytes};
 
@@ -28,6 +29,8 @@ const WITHOUT_PARITY: f32 = 3.0;
 const WITHOUT_PARITY_PER_S: f32 = 6.5;
 /// A longer time between blocks counts as this. The budget cannot be met in a mesh that is mostly idle.
 const LONGEST_INTERVAL: Duration = Duration::from_secs(2);
+/// The most loss at which blocks are promised to be on time.
+const PROMISED_LOSS: f32 = 0.3;
 /// The factor by which manifests, repairs and feedback lengthen the time that pieces take.
 const PACE_OVERHEAD: f32 = 1.08;
 
@@ -93,6 +96,12 @@ pub(super) fn with_parity(geometry: Geometry, loss: f32, config: &Config) -> Geo
 pub(super) fn generation_time(width: usize, bits_per_s: u64) -> Duration {
     let bits = (GENERATION_PIECES * piece_wire_bytes(width) * 8) as u64;
     Duration::from_nanos(bits * 1_000_000_000 / bits_per_s.max(1))
+}
+
+/// The loss that a block will meet. One that is signed with no neighbour leaves later, over links that are not yet
+/// known. If its pace were too fast for those, every node would take it for late and ask again.
+pub(super) fn likely_loss(neighbours: &Neighbours) -> f32 {
+    if neighbours.sources().next().is_some() { neighbours.mean_loss_out() } else { PROMISED_LOSS }
 }
 
 /// How long a generation and its manifest will take at this loss.

@@ -627,6 +627,7 @@ impl<B: Backend> Transfer<B> {
         // So may a pinned peer, which may have no other.
         let has_choice =
             self.peers().len() * 3 >= MAX_NEIGHBOURS * 2 && view.block.sources() >= STRIPES;
+        let dealt = |slot| self.seeding.as_ref().map_or(0, |seeding| seeding.dealt(slot));
         let lags = self.download.understatements();
         for (slot, neighbour) in view.peer_links() {
             let conduct = if neighbour.is_silent(now) {
@@ -636,7 +637,7 @@ impl<B: Backend> Transfer<B> {
                 Observation::Deaf
             } else if has_choice
                 && !neighbour.role.is_pinned()
-                && self.upload.is_greedy(&view, slot, neighbour.link.loss_out)
+                && self.upload.is_greedy(&view, slot, neighbour.link.loss_out, dealt(slot))
             {
                 Observation::Greedy
             } else {
@@ -769,7 +770,8 @@ impl<B: Backend> Transfer<B> {
                     let (age, header) = (block.announced_age(now), block.header().as_bytes());
                     uplink.queue_control(neighbour.id, &Frame::Header { age, header });
                 }
-                let (header, is_recovering) = (block.header(), self.is_recovering(now));
+                let (header, is_recovering) =
+                    (block.header(), self.is_recovering(now, neighbour, around));
                 queue_feedback(now, uplink, neighbour, header, backlog, is_recovering, &reports);
                 uplink.record_feedback(now, slot);
             }

@@ -15,6 +15,7 @@
 //! generations on. Those that pass nothing on move no limit, however many they are. See `journal/blame.md`.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use rhizome_codec::Geometry;
 use rhizome_link::{PeerId, Time};
@@ -45,6 +46,8 @@ const RELEASE_LEAD: usize = 48;
 /// With fewer members than this, pulls reach everyone in a hop or two, and parity for a generation
 /// that has had a second copy would only be received as well.
 const DEEP_FROM: usize = 100;
+/// How long the stripes go on moving once a producer's links have come up.
+const TREES_FORM_IN: Duration = Duration::from_secs(4);
 /// The score penalty, in milliseconds, at which a neighbour's [reliability](Seeding::reliability)
 /// is a half.
 const HALF_RELIABLE_MS: f32 = 60.0;
@@ -99,8 +102,8 @@ pub(super) struct Seeding {
     released: usize,
     /// The first hops whose generations mostly do not spread.
     failing: SlotSet,
-    /// How long a generation may take to get beyond each first hop. It is 0 for one that is failing or
-    /// is not seen to relay.
+    /// How long a generation may take to get beyond each first hop. It is 0 for one that is failing, or
+    /// is not seen to relay in trees that have formed.
     trusted_ms: PerSlot<f32>,
     /// The same for every first hop.
     limit_ms: PerSlot<f32>,
@@ -154,6 +157,11 @@ impl Seeding {
     /// How many generations, from the first, are to be sent.
     pub fn released(&self) -> usize {
         self.released
+    }
+
+    /// How many first copies a neighbour has been sent.
+    pub fn dealt(&self, slot: Slot) -> usize {
+        self.first_copies.iter().flatten().filter(|copy| copy.to == Some(slot)).count()
     }
 
     /// Whether each source generation has reached some neighbour.
@@ -247,6 +255,10 @@ impl Seeding {
     /// Returns whether there is more to send.
     pub fn review<B: Backend>(&mut self, view: &View<'_, B>) -> bool {
         let (usual_rtt_ms, usual_wait_ms) = (usual_rtt_ms(view), self.usual_wait_ms(view));
+        // Trees that are still forming are slow, and each neighbour would take a second copy before any first hop is
+        // seen to relay. A block that is sent again is not pushed, so it needs those copies.
+        let is_on_credit =
+            self.is_first && view.neighbours.are_all_younger(view.now, TREES_FORM_IN);
         for (slot, neighbour) in view.neighbours.iter() {
             let links_ms = usual_rtt_ms + in_ms(neighbour.link.rtt + view.slowdown());
             let relays = self.passed_on_share(view, slot) > 0.0
@@ -269,7 +281,7 @@ impl Seeding {
             self.failing.set(slot, is_stuck || (view.is_out(slot) && !is_finished));
             self.limit_ms[slot] = limit;
             self.trusted_ms[slot] =
-                if relays && !self.failing.contains(slot) { limit } else { 0.0 };
+                if (relays || is_on_credit) && !self.failing.contains(slot) { limit } else { 0.0 };
         }
         view.forest.is_some() && self.release_parity(view)
     }

@@ -49,6 +49,7 @@ struct Node {
     /// What each link loses.
     loss: f32,
     is_downlink_full: bool,
+    path_limit: Option<u64>,
     rng: SmallRng,
 }
 
@@ -84,6 +85,7 @@ impl Node {
             parent_silence: Duration::ZERO,
             loss: 0.3,
             is_downlink_full: false,
+            path_limit: None,
             rng,
         }
     }
@@ -178,8 +180,9 @@ impl Node {
             }
             Some(link)
         });
-        if self.is_downlink_full {
-            let rates = LinkRates { is_held_back: true, ..LinkRates::default() };
+        if self.is_downlink_full || self.path_limit.is_some() {
+            let (is_held_back, path_limit) = (self.is_downlink_full, self.path_limit);
+            let rates = LinkRates { is_held_back, path_limit, ..LinkRates::default() };
             self.around.neighbours.record_rates(|_, _| rates);
         }
         let (downlink, counters) = (&mut Pacer::new(1 << 40, 1 << 30), &mut Counters::default());
@@ -242,6 +245,24 @@ fn a_parent_that_is_waiting_itself_is_given_far_longer_than_one_that_keeps_a_gen
     };
     assert!((230..250).contains(&asks_at(0)), "{}", asks_at(0));
     assert!((100..160).contains(&asks_at(1)), "{}", asks_at(1));
+}
+
+#[test]
+fn the_tail_is_pulled_over_a_narrow_path_once_its_sender_has_no_more_of_it() {
+    let asks_near = |parent_has| {
+        let mut node = Node::live();
+        (1..GENERATIONS).for_each(|generation| node.receive(PARENT, generation, 32, false));
+        node.receive(PARENT, 0, 20, false);
+        node.hear(PARENT, &node.feedback(vec![RankReport::new(parent_has, true, false)]));
+        node.hear_has(NEAR, 1);
+        node.path_limit = Some(4_000_000);
+        while node.now_ms < BORN_MS + 600 {
+            node.now_ms += 5;
+            node.review();
+        }
+        node.requests(NEAR, 0)
+    };
+    assert_eq!([20, 32].map(asks_near), [true, false]);
 }
 
 #[test]

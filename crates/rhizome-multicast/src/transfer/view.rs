@@ -175,7 +175,7 @@ impl<'a, B: Backend> View<'a, B> {
         let round = || self.rtt(sender) + self.feedback_period();
         self.is_before_deadline()
             && self.peers.requested_by(generation).is_empty()
-            && self.seeding_time(later) > round().mul_f32(TRIES)
+            && self.time_for(later) > round().mul_f32(TRIES)
     }
 
     /// Whether the block is live and can still be on time.
@@ -193,6 +193,20 @@ impl<'a, B: Backend> View<'a, B> {
         self.block.header().fields().pace * generations as u32
     }
 
+    /// How long so many generations take. That is their [`seeding_time`](Self::seeding_time), unless the block has come
+    /// twice as fast: its producer signed it before learning that its line was no longer slow.
+    pub fn time_for(&self, generations: usize) -> Duration {
+        let (stated, block) = (self.seeding_time(generations), self.block);
+        let is_outrun =
+            |born| (self.now - born) * 2 < self.seeding_time(block.completed_after(born));
+        let is_paced = !block.is_own() && block.header().fields().stream.is_none();
+        if is_paced && block.born().is_some_and(is_outrun) {
+            stated.min(block.recent_pace(self.now) * generations as u32)
+        } else {
+            stated
+        }
+    }
+
     /// How long a generation takes from the root to the farthest nodes.
     pub fn tree_delay_ms(&self) -> f32 {
         self.forest.map_or(USUAL_TREE_DELAY_MS.into(), Forest::tree_delay_ms)
@@ -206,7 +220,7 @@ impl<'a, B: Backend> View<'a, B> {
 
     /// The block's age when a generation should set out from the root.
     pub fn at_root(&self, generation: usize) -> Duration {
-        self.seeding_time(generation) + self.climb()
+        self.time_for(generation) + self.climb()
     }
 
     /// How long a generation takes from the root to here, if its stripe has a route.

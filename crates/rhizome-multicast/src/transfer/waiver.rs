@@ -7,6 +7,9 @@
 //! 1. It asks its own twelve.
 //! 2. It asks further holders, of which those with room serve it.
 //! 3. It says that it is *recovering*, so that those without room serve it too.
+//!
+//! Only a fault is promised more peers. A node that has met none takes the last step only over a link that has lasted
+//! [`LAST_HOPE_AFTER`], since its neighbours change, and the next may have room.
 
 use std::time::Duration;
 
@@ -15,6 +18,8 @@ use rhizome_link::Time;
 use super::Transfer;
 use super::upload::STANDSTILL;
 use crate::backend::Backend;
+use crate::neighbourhood::Neighbourhood;
+use crate::neighbours::Neighbour;
 use crate::time::LIVE_FOR;
 
 /// How long each step has to bring a piece.
@@ -22,17 +27,32 @@ pub(super) const STEP: Duration = STANDSTILL.saturating_mul(2);
 /// The last step comes after this long without progress, however many new holders turn up. An attempt ends after
 /// [`LIVE_FOR`], so a round trip is left.
 const LAST_STEP_AFTER: Duration = LIVE_FOR.saturating_sub(STEP);
+/// How long a node that has met no fault hopes for a holder with room. Most of catch-up's minute is then left.
+const LAST_HOPE_AFTER: Duration = Duration::from_secs(15);
+/// A neighbour's failure may explain a stall for as long as catch-up may take.
+const FAULT_COUNTS_FOR: Duration = Duration::from_secs(60);
 
 impl<B: Backend> Transfer<B> {
     /// Whether to ask a neighbour beyond this node's own twelve. The neighbour `is_holder`, or may be able to get the block.
     pub(super) fn may_exceed(&self, now: Time, is_holder: bool) -> bool {
-        let may_help = is_holder || self.is_pressing || !self.is_forged;
+        // A neighbour that lacks the block can get it no sooner than the twelve can.
+        let is_fresh = !self.is_forged && !self.is_resumed && self.assembly.born().is_none();
+        let may_help = is_holder || self.is_pressing || is_fresh;
         may_help && self.needs_others(now) && !self.awaits_offer(now)
     }
 
-    /// Whether to ask holders to serve this node beyond their twelve.
-    pub(super) fn is_recovering(&self, now: Time) -> bool {
-        self.needs_others(now) && (self.is_new() || self.is_pressing || !self.is_trying_others(now))
+    /// Whether to ask a `holder` to serve this node beyond its twelve.
+    pub(super) fn is_recovering(
+        &self,
+        now: Time,
+        holder: &Neighbour,
+        around: &Neighbourhood,
+    ) -> bool {
+        let has_met_fault = around.neighbours.has_one_failed(now, FAULT_COUNTS_FOR)
+            || around.congestion.is_starved(now);
+        let is_last_hope = has_met_fault || now - holder.joined_at > LAST_HOPE_AFTER;
+        self.needs_others(now)
+            && (self.is_new() || self.is_pressing || (is_last_hope && !self.is_trying_others(now)))
     }
 
     fn needs_others(&self, now: Time) -> bool {
@@ -86,19 +106,29 @@ mod tests {
     use crate::backend::Ristretto;
     use crate::fixtures::{ME, PRODUCER, at, header, neighbourhood};
     use crate::job::BlockId;
-    use crate::neighbourhood::Neighbourhood;
     use crate::slot::SlotSet;
     use crate::transfer::Assembly;
 
     const OPENED_MS: u64 = 10_000;
 
     /// A further attempt at a block, whose twelve peers have all left. The node has three other neighbours.
-    fn full(is_forged: bool) -> (Transfer<Ristretto>, Neighbourhood) {
+    fn full_with_no_fault(is_forged: bool) -> (Transfer<Ristretto>, Neighbourhood) {
         let id = BlockId { height: Height(1), attempt: 2 };
         let block = Assembly::new(at(OPENED_MS), id, header(1, 100_000), PRODUCER);
         let mut transfer = Transfer::new(block);
         transfer.resume((100..112).map(PeerId).collect(), is_forged);
         (transfer, neighbourhood(ME, &[10; 3]))
+    }
+
+    /// The same just after a fourth has failed.
+    fn full(is_forged: bool) -> (Transfer<Ristretto>, Neighbourhood) {
+        let (transfer, mut around) = (full_with_no_fault(is_forged).0, neighbourhood(ME, &[10; 4]));
+        around.neighbours.leave(after(0), 3, true);
+        (transfer, around)
+    }
+
+    fn is_recovering(transfer: &Transfer<Ristretto>, now: Time, around: &Neighbourhood) -> bool {
+        transfer.is_recovering(now, around.neighbours.get(0).unwrap(), around)
     }
 
     fn after(ms: u64) -> Time {
@@ -112,8 +142,8 @@ mod tests {
         assert!(transfer.peers().is_empty());
         transfer.invite(after(1050), 0, true, &around);
         assert!(transfer.peers().contains(0));
-        assert!(!transfer.is_recovering(after(2000)));
-        assert!(transfer.is_recovering(after(2100)));
+        assert!(!is_recovering(&transfer, after(2000), &around));
+        assert!(is_recovering(&transfer, after(2100), &around));
     }
 
     #[test]
@@ -121,9 +151,26 @@ mod tests {
         let (mut transfer, around) = full(false);
         for (slot, ms) in [1100, 2000, 2900].into_iter().enumerate() {
             transfer.invite(after(ms), slot, true, &around);
-            assert!(!transfer.is_recovering(after(ms)));
+            assert!(!is_recovering(&transfer, after(ms), &around));
         }
-        assert!(transfer.is_recovering(after(3050)));
+        assert!(is_recovering(&transfer, after(3050), &around));
+    }
+
+    #[test]
+    fn a_node_that_has_met_no_fault_takes_the_last_step_only_over_a_link_that_has_lasted() {
+        let (transfer, around) = full_with_no_fault(false);
+        assert!(!is_recovering(&transfer, at(14_900), &around));
+        assert!(is_recovering(&transfer, at(15_100), &around));
+    }
+
+    #[test]
+    fn a_stuck_node_takes_a_thirteenth_peer_only_if_that_holds_the_block() {
+        let is_taken = |is_holder| {
+            let (mut transfer, around) = full(false);
+            transfer.invite(after(3500), 0, is_holder, &around);
+            transfer.peers().contains(0)
+        };
+        assert_eq!([false, true].map(is_taken), [false, true]);
     }
 
     /// Whether a node that has sought a forged block for so long takes a thirteenth peer, and asks to be one.
@@ -134,7 +181,7 @@ mod tests {
         }
         let from = (SlotSet::from_iter([0]), is_holder.then_some(0));
         transfer.seek(after(ms), from, is_pressing, &around);
-        (transfer.peers().contains(0), transfer.is_recovering(after(ms)))
+        (transfer.peers().contains(0), is_recovering(&transfer, after(ms), &around))
     }
 
     #[test]

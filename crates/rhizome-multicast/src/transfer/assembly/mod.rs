@@ -304,10 +304,20 @@ impl<B: Backend> Assembly<B> {
         since.max(self.born.unwrap_or(Time::ZERO))
     }
 
-    /// The time from one generation to the next as they have lately come, but no less than the producer states.
-    pub fn pace(&self, now: Time) -> Duration {
+    /// The time from one generation to the next, as they have lately come.
+    pub fn recent_pace(&self, now: Time) -> Duration {
         let recent = self.complete().clamp(1, 2 * STRIPES);
-        self.header().fields().pace.max((now - self.completed_since(recent)) / recent as u32)
+        (now - self.completed_since(recent)) / recent as u32
+    }
+
+    /// The same, but no less than the producer states.
+    pub fn pace(&self, now: Time) -> Duration {
+        self.header().fields().pace.max(self.recent_pace(now))
+    }
+
+    /// How many generations have become complete after this time.
+    pub fn completed_after(&self, at: Time) -> usize {
+        self.complete() - self.completions.partition_point(|&completed_at| completed_at <= at)
     }
 
     /// How long the block has waited for its peers without progress. This is zero for a block that

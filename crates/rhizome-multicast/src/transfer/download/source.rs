@@ -2,11 +2,12 @@
 
 use rhizome_wire::wire::piece_wire_bytes;
 
+use super::lateness::PATIENCE;
 use super::request::{Pending, SenderRecord};
 use crate::backend::Backend;
 use crate::slot::{PerSlot, Slot};
 use crate::time::{in_ms, ms};
-use crate::transfer::view::View;
+use crate::transfer::view::{SHORT, TAIL, View};
 
 /// How many generations may be pulled at once from a peer that has yet to complete one.
 const PULLS_ON_TRIAL: usize = 12;
@@ -86,9 +87,9 @@ fn source<B: Backend>(
     ];
     // Over a narrow path the generation waits its turn.
     let generation_bits = (pieces * piece_wire_bytes(state.shape().width) * 8) as f32;
-    let turns = sender.requested as f32 + NARROW_TOLL;
-    let narrow_ms =
-        neighbour.rates.path_limit.map(|rate| turns * generation_bits * 1e3 / rate as f32);
+    let toll = || if has_run_dry(view, generation, pending) { 0.0 } else { NARROW_TOLL };
+    let narrow_ms = (neighbour.rates.path_limit)
+        .map(|rate| (sender.requested as f32 + toll()) * generation_bits * 1e3 / rate as f32);
     let wait_ms = in_ms(neighbour.link.rtt + neighbour.backlog)
         + narrow_ms.unwrap_or(0.0)
         + 2.0 * f32::from(view.trees.socket_lag_of(slot))
@@ -96,6 +97,16 @@ fn source<B: Backend>(
         + view.scores.penalty(neighbour.id)
         + handicaps_ms.iter().filter(|(applies, _)| *applies).map(|(_, ms)| ms).sum::<f32>();
     Some(Source { slot, wait_ms, is_complete })
+}
+
+/// Whether a generation of the tail has stopped coming, and its sender has no more of it. The nodes beyond a narrow
+/// path may then all be waiting for each other, with nothing crossing that a pull could duplicate.
+fn has_run_dry<B: Backend>(view: &View<'_, B>, generation: usize, pending: &Pending) -> bool {
+    let state = view.block.generation(generation);
+    let has_no_more = |sender| view.peers.report(sender, generation).rank() <= state.rank();
+    view.block.lacking() <= TAIL
+        && state.last_arrival().is_none_or(|last| view.now - last.at > SHORT * PATIENCE)
+        && pending.request.is_some_and(|request| has_no_more(request.sender))
 }
 
 /// Whether the trees should yet bring a generation to some other peer. The producer has each one first, so

@@ -187,6 +187,16 @@ fn a_proven_parent_keeps_a_generation_under_repair_for_as_long_as_nobody_waits_f
 }
 
 #[test]
+fn a_block_that_outruns_its_stated_pace_leaves_no_leisure_for_repairs() {
+    let can_wait = |pace_ms: u64| {
+        let mut node = Node::live_with(|header| header.pace = Duration::from_millis(20));
+        node.play(48 * pace_ms, |generation| (1 + generation as u64) * pace_ms);
+        node.transfer.view(node.now(), &node.around).can_wait(48, PARENT)
+    };
+    assert_eq!([20, 2].map(can_wait), [true, false]);
+}
+
+#[test]
 fn only_a_leaf_gets_a_thin_burst_and_only_while_there_is_time_for_its_repairs() {
     let burst = |size, generation| {
         let mut node = Node::live_with(|_| {});

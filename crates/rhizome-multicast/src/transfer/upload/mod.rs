@@ -56,8 +56,10 @@ const WASTE_DEMOTED: usize = 1;
 /// second as [`Uplink::allow_ration`](crate::uplink::Uplink::allow_ration) permits.
 const WASTE_RATIONED: usize = 8;
 /// A peer that takes more than this share of a block from this node is greedy. With a full set of
-/// neighbours it would take about a tenth from each, and a first hop about a sixth.
+/// neighbours it would take about a tenth from each.
 const GREEDY_SHARE: f32 = 0.7;
+/// A first hop is dealt up to this share of a block, unless the producer has few neighbours that can take it.
+const FIRST_HOP_SHARE: f32 = 1.0 / 6.0;
 /// A peer is also greedy if it has taken this share of a block more than it reports as complete.
 /// For an honest peer, what is still in flight or incomplete at the end is far less.
 const UNADMITTED_SHARE: f32 = 0.15;
@@ -189,14 +191,21 @@ impl Upload {
     }
 
     /// Whether a peer has taken most of the block from this node, or much more of it than
-    /// it says that it has from anyone.
-    pub fn is_greedy<B: Backend>(&self, view: &View<'_, B>, slot: Slot, loss: f32) -> bool {
+    /// it says that it has from anyone. A first hop does not answer for being `dealt` more generations than usual.
+    pub fn is_greedy<B: Backend>(
+        &self,
+        view: &View<'_, B>,
+        slot: Slot,
+        loss: f32,
+        dealt: usize,
+    ) -> bool {
         let taken = self.peers[slot].taken as f32 * (1.0 - loss) / GENERATION_PIECES as f32;
         let (sources, admitted) = (view.block.sources() as f32, view.peers.complete(slot) as f32);
         // A wasteful peer is served last, and so may not get as far as that share.
         let allowed = if self.is_wasteful(slot) { 0.0 } else { sources * UNADMITTED_SHARE };
         let is_costly = view.block.header().fields().geometry.block_len() > view.spare_bytes;
-        (is_costly && taken > sources * GREEDY_SHARE) || taken > admitted + allowed
+        let imposed = (dealt as f32 - sources * FIRST_HOP_SHARE).max(0.0);
+        (is_costly && taken - imposed > sources * GREEDY_SHARE) || taken > admitted + allowed
     }
 
     /// Forgets what the peers have been sent in vain.

@@ -82,7 +82,7 @@ pub(super) fn has_leisure<B: Backend>(view: &View<'_, B>, generation: usize, slo
     let later = view.block.sources().saturating_sub(generation).min(view.peers.lacking(slot));
     !view.block.is_own()
         && matches!(view.advertised(slot, generation), Advertised::Subscription { size: ..=1, .. })
-        && view.seeding_time(later) > (view.rtt(slot) + ms(view.tuning.feedback_ms)) * THIN_ROUNDS
+        && view.time_for(later) > (view.rtt(slot) + ms(view.tuning.feedback_ms)) * THIN_ROUNDS
 }
 
 impl Redundancy {
