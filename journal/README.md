@@ -31,6 +31,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [When all are slow, nobody is to blame](blame.md) | current | |
 | [Datagrams](datagrams.md) | current | |
 | [Thrift](thrift.md) | current | |
+| [What the compact format's seeds showed](seeds-of-the-compact-format.md) | current | |
 | [Sparse pieces, patient leaves and the compact format](sparse-pieces.md) | current | |
 | [Marks in place of heights](height-marks.md) | current | |
 | [What cheap leaves can gain at most](cheap-leaves.md) | current | |

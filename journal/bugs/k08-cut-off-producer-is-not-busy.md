@@ -24,3 +24,5 @@ At `5781cff5` all of seeds 5 to 44 stay within the limits, but by chance: the ca
 With ten blocks seeds 31 to 38 send 2.36 to 2.80 times the blocks. With six, so that the chain ends with those that fell due during the outage, they send 2.73 to 3.39 times, and seeds 31 and 32 exceed the limit.
 So `blocks_of_an_outage_go_down_the_trees_before_those_have_settled` plays six and is expected to fail, and `blocks_of_an_outage_go_down_the_trees_on_other_seeds_too` holds seeds 5 to 44 to the limits with ten.
 Seeds 45 to 80 keep them too, at up to 2.83, so no seed is known on which ten blocks could be expected to fail.
+
+With the compact format seed 44 sent 3.05 times. [Further causes are cured](../seeds-of-the-compact-format.md), and it sends 2.71.

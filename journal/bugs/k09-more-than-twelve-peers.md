@@ -24,7 +24,7 @@ The fixes have `a_newcomer_gets_the_place_*` and `a_new_neighbour_is_no_thirteen
 
 **Cost.** A node whose new neighbours have all served twelve waits a second longer for its first old block.
 
-**Still open.** After a stall or restarts, or if a hostile peer says that it was away, a node may serve an old block to more than twelve peers. That costs traffic only. The first test is expected to fail.
+**Still open.** After a stall or restarts, or if a hostile peer says that it was away, a node may serve an old block to more than twelve peers. That costs traffic only.
 No rule keeps both promises. A member that has lost its disk may find only holders that have served twelve, and `catch-up`, which comes first, says that one of them must serve it. A hostile member can send the very same packets.
 Letting it take the place of a peer that has left would not lower the count, which is of all peers ever. Making a node that was away wait a second before it claims the waiver was tried, so that holders with room would serve it first.
 Draw 400397 and the polluter's run both still broke. In the first the asker had been refused for the 4 s of the block's life, and so was stuck anyway.
@@ -38,8 +38,7 @@ Neighbours could tell each other whom they have cut off, and a holder could refu
 That try is a new block, so a parent pushed to a child whose link was older, although the child had used its twelve places on the stream. A parent that had the stream now waits for each child to answer, as for any block that is sent again.
 `a_second_try_takes_no_thirteenth_peer` in `crates/rhizome-lab/tests/simulator/streams.rs` shows it on seed 3.
 
-**Since `thrift` went on,** a producer releases no parity for silent neighbours that [all have the block](cp2-catch-up-starves-live-blocks.md). With that change alone, three nodes have a thirteenth peer in
-`rhizome sim scenarios/target.toml --nodes 100 --blocks 3 --seed 6 --hollow --producer-city Tokyo`, which is a run of the regression suite. It is not traced, and the baseline does not excuse it.
+**With the compact format** two scenario files had a thirteenth peer, and [the waiver is narrower again](../seeds-of-the-compact-format.md#a-thirteenth-peer). Seed 6 of the regression suite's `target-100` had one while thrift was being built, and has none since.
 
 ## The waiver in steps
 
@@ -68,11 +67,11 @@ Of 50 other runs with polluters, among 18, 24 and 40 nodes, 49 have the same fig
 **Cost.** A stuck node whose own twelve are used up, and whose new holders are all full, waits 1 to 2 s longer. If that happens as the block ceases to be live, it may wait for the next attempt.
 Nodes that lack a forged block, and keep passing parts of it to each other, claim no waiver until that ends or a host asks.
 
-**What remains.** Draw 402029, whose producers lose 88 % of their packets for 24 s, still gives a producer 13 or 14 peers on 3 of 11 seeds. We did not trace those runs. `a_stalled_block_has_twelve_peers_too` expects that.
+**What remains.** Draw 402029, whose producers lose 88 % of their packets for 24 s, gave a producer 13 or 14 peers on 3 of 11 seeds. We did not trace those runs. With the compact format it has none on 17 seeds, and `a_stalled_block_has_twelve_peers_too` is a plain test.
 
 ## Second reading
 
 Model-labelled. The argument holds for a member whose earlier peers are gone: any number of places that holders keep free can be used up. It does not show that the runs which still break needed their thirteenth peer, and all four that were traced did not.
 
-The `spammer`'s long run had been left out for its cost. Simulated, it gives node 3 a thirteenth peer for block 56, so `nor_does_a_spammer` in `long_attacks.rs` is expected to fail. We did not trace it.
+The `spammer`'s long run had been left out for its cost. Simulated, it gave node 3 a thirteenth peer for block 56, which we did not trace. With the compact format that seed has none, and `nor_does_a_spammer` in `long_attacks.rs` is a plain test.
 The two runs that the stored baseline listed as breaking `neighbours` now hold, and it no longer excuses them.

@@ -137,7 +137,7 @@ fn a_starved_node_fetches_by_hash_in_time_while_it_catches_up() {
 #[test]
 #[should_panic(expected = "broke by-hash")]
 fn it_fetches_by_hash_in_time_on_other_seeds_too() {
-    assert_never_broken("by-hash", on_seeds_up_to(16, by_hash_at_a_starved_node("empty")));
+    assert_never_broken("by-hash", on_seeds_up_to(100, by_hash_at_a_starved_node("empty")));
 }
 
 /// How many heights from `first` on the last node has not delivered on its last disk by the end of the run.

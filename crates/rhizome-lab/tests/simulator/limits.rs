@@ -190,11 +190,11 @@ fn random_loss_that_has_ended_does_not_excuse_a_policers_drops() {
     assert_kept("polite", &["stale-baseline"]);
 }
 
+/// A liar can still be a thirteenth peer, which `no_hostile_neighbour_is_a_thirteenth_peer` shows on every run.
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke neighbours")]
 fn a_stalled_block_has_twelve_peers_too() {
-    assert_kept("neighbours", &["draw-400397", "draw-402029"]);
+    assert_never_broken("neighbours", ["draw-400397", "draw-402029"].map(file));
 }
 
 #[test]

@@ -47,17 +47,11 @@ fn no_kind_of_attacker_does_harm_in_the_long_run() {
     assert_none_breaks(kinds, |name| breaches_by(name, Scenario::default().seed));
 }
 
-/// Open: see `journal/bugs/k09-more-than-twelve-peers.md`. Any other breach still fails this.
 #[test]
 #[ignore = "takes a minute of CPU time; .ci/run includes it"]
-#[should_panic(expected = "a thirteenth peer")]
 fn nor_does_a_spammer() {
     let breaches = breaches_by("spammer", Scenario::default().seed);
-    assert!(
-        breaches.iter().all(|it| it.starts_with("neighbours") && it.contains("13 peers")),
-        "{breaches:#?}"
-    );
-    assert!(breaches.is_empty(), "a thirteenth peer");
+    assert!(breaches.is_empty(), "{breaches:#?}");
 }
 
 /// Its own blocks stall, which invites a thirteenth peer.

@@ -4,14 +4,21 @@ use rhizome_lab::report::Spread;
 use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::Arithmetic;
 
-use crate::{assert_held, assert_none_breaks, play, scenario};
+use crate::{assert_held, assert_no_complaint, assert_none_breaks, on_seeds_up_to, play, scenario};
+
+fn beside(kind: &str, blocks: usize) -> Scenario {
+    let file = include_str!("../../../../scenarios/attacks/fast-withholders.toml");
+    let file = file.replace("[\"withholder\"]", &format!("[\"{kind}\"]"));
+    Scenario { blocks, ..scenario(&file) }
+}
 
 /// Each block's times, beside relays of this kind.
 fn times(kind: &str, blocks: usize) -> Vec<Spread> {
-    let file = include_str!("../../../../scenarios/attacks/fast-withholders.toml");
-    let file = file.replace("[\"withholder\"]", &format!("[\"{kind}\"]"));
-    let scenario = Scenario { blocks, ..scenario(&file) };
-    let report = assert_held(&scenario, &play(&scenario, Arithmetic::Hollow, 1), &["fair"]);
+    times_in(&beside(kind, blocks))
+}
+
+fn times_in(scenario: &Scenario) -> Vec<Spread> {
+    let report = assert_held(scenario, &play(scenario, Arithmetic::Hollow, 1), &["fair"]);
     report.latency_ms.by_block.into_values().collect()
 }
 
@@ -33,6 +40,19 @@ fn turncoats_spoil_the_block_of_their_first_strike_and_not_that_of_their_second(
     let blocks = times("turncoat", 8);
     let [before, first, second] = [2, 3, 7].map(|index| blocks[index].p99);
     assert!(first > 1.5 * before && second < 1.25 * before, "{before}, {first} and {second} ms");
+}
+
+/// Open: see `journal/bugs/withholders-stay-in-small-forests.md`.
+#[test]
+#[should_panic(expected = "the second strike took")]
+fn nor_do_they_spoil_a_second_block_in_the_small_forest() {
+    let small = Scenario { block_sizes: vec![1_400_000], ..beside("turncoat", 8) };
+    assert_no_complaint(on_seeds_up_to(12, small), |scenario| {
+        let blocks = times_in(scenario);
+        let [before, second] = [2, 7].map(|index| blocks[index].p99);
+        (second >= 1.25 * before)
+            .then(|| format!("the second strike took {second} ms for {before}"))
+    });
 }
 
 #[test]
