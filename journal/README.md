@@ -34,7 +34,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [What the compact format's seeds showed](seeds-of-the-compact-format.md) | current | |
 | [Sparse pieces, patient leaves and the compact format](sparse-pieces.md) | current | |
 | [Marks in place of heights](height-marks.md) | current | |
-| [What cheap leaves can gain at most](cheap-leaves.md) | current | |
+| [Cheap leaves: built, measured and not taken](cheap-leaves.md) | current | |
 | [What crowded machines waste](crowded-waste.md) | current | |
 | [Repair](repair.md) | partly superseded | [one rule for a timeout](timeouts.md), [asking for what is lacking](lacking.md), [twelve peers](twelve-peers.md) |
 | [Patience](patience.md) | history | [one rule for a timeout](timeouts.md) |
