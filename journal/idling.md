@@ -92,5 +92,11 @@ Of the 17 ms, sends take 18 %, signatures 17 %, reading and opening 15 %, and sl
 
 ## When the switch went on
 
-The lot and its lookouts were deleted. `shunned_neighbours_are_replaced_unless_nobody_else_is_left` then failed on its seed.
-It fails on 8 of 40 seeds without the switch, and on 5 with it. The likely cause is that a useless neighbour which loss has silenced for 300 ms is taken for crashed, and shunned for only 2 s.
+The lot and its lookouts were deleted. Outside the lab's `simulator` and `attacks`, the new seeds and the compact format showed four faults of the node. The other failures were tests that knew the old piece's size.
+
+| Test | Cause | Cure |
+|---|---|---|
+| `a_block_comes_by_hash_after_its_producer_has_left_the_roster` | [45 generators outgrew a packet](bugs/compact-generators-outgrow-a-packet.md). | The link joins what the mesh takes. |
+| `shunned_neighbours_are_replaced_unless_nobody_else_is_left`, on 8 of 40 seeds before the switch and on 5 with it | A useless neighbour that loss had silenced for 300 ms was taken for crashed, and shunned for only 2 s. | On the slow beat and a lossy link, only 900 ms of silence show a crash. |
+| `a_full_table_waits_for_witnesses_that_restart_*` | Surveys of open skips had backed off to 30 s when the absent witnesses returned. | A witness that hears of a return begins its retries anew. Other nodes still wait up to 30 s to prune. |
+| `many_cancels_that_followers_share_with_their_pins_*`, on one seed of six | A sole pin's inventory overtook a lost live header, and its follower was unready for 25 ms. | A node that was synced gives one header 300 ms. A 404 still waits for any block on offer. By reading, a follower that loses every live copy of a header is still unready until it has fetched the block. |

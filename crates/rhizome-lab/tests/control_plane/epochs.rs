@@ -286,13 +286,12 @@ fn upgraded_witnesses_copy_from_those_that_confirmed_blocks_before() {
 }
 
 #[test]
-fn a_large_network_stays_ready_by_its_lots_and_reads_the_witnesses_rarely() {
+fn a_large_network_stays_ready_by_vouchers_and_reads_the_witnesses_rarely() {
     let mut net = running(100, roster(members(100, 1), Schedule::Any));
     let seats = net.mesh(0).witnesses().clone();
     let plain = (1..100).find(|&node| !seats.contains(&identity(node).key())).unwrap();
     assert!(!net.run_until(65_000, |net| !net.is_ready(plain)));
 
-    // Most of the lot may be on a side that has too few seats. Only the read of those shows that.
     let seated = (0..100).filter(|&node| seats.contains(&identity(node).key()));
     cut_off(&mut net, seated.take(33));
     net.run(41_000);

@@ -29,7 +29,11 @@ impl<B: Backend> Mesh<B> {
         // One of several producers could otherwise keep its neighbours waiting for blocks that never come.
         let is_proven =
             word == Ok(Word::Settled) && self.multicast.config.roster.producers().len() > 1;
-        self.is_level_with_neighbours(now, READY_WINDOW, |entry| !is_proven || entry.is_delivered)?;
+        // A live block that is on its way makes no node unready, and so its header must not.
+        let lagging = usize::from(self.inventories.may_lag_by_loss(now));
+        self.is_level_with_neighbours(now, (READY_WINDOW, lagging), |entry| {
+            !is_proven || entry.is_delivered
+        })?;
         let own = Holdings { table: &self.table, gate: &self.gate };
         word.map_err(|why| self.awaits_verdicts(self.polls.needed(&own)).unwrap_or(why))?;
         if self.table.inherited.newest_first().next().is_none() {
@@ -128,7 +132,7 @@ impl<B: Backend> Mesh<B> {
     fn is_level_with_neighbours(
         &self,
         now: Time,
-        newest: usize,
+        (newest, lagging): (usize, usize),
         may_matter: impl Fn(&Entry) -> bool,
     ) -> Result<(), NotReady> {
         let neighbours = self.multicast.around.neighbours.sources().count();
@@ -141,7 +145,7 @@ impl<B: Backend> Mesh<B> {
         let lacking = |slot, inventory: &_| {
             self.gate.lacking(slot, inventory, &self.table, &self.multicast.config)
         };
-        let is_abreast = self.inventories.is_abreast(lacking);
+        let is_abreast = self.inventories.is_abreast(lagging, lacking);
         // A node that waits for the position does not sync either, and the position is the better reason.
         if is_abreast != Err(NotReady::NoPosition) {
             self.inventories.is_informed(now, neighbours)?;
@@ -175,14 +179,14 @@ impl<B: Backend> Mesh<B> {
         let was_missed = |entry: &Entry| Some(entry.listed_at) <= self.inventories.synced_at();
         if !self.polls.is_settled()
             && self.polls.word(now).is_ok()
-            && self.is_level_with_neighbours(now, READY_WINDOW, was_missed).is_ok()
+            && self.is_level_with_neighbours(now, (READY_WINDOW, 0), was_missed).is_ok()
         {
             self.polls.settle();
         }
         // A newcomer fetches its whole window while the old witnesses serve, so that the handover's pause is short.
         if self.polls.is_settled()
             && self.epochs.is_newcomer()
-            && self.is_level_with_neighbours(now, self.table.retain(), |_| true).is_ok()
+            && self.is_level_with_neighbours(now, (self.table.retain(), 0), |_| true).is_ok()
         {
             self.epochs.handle_caught_up(now);
         }
