@@ -53,5 +53,5 @@ pub fn keep(file: &Path, lists: Receiver<Vec<CutOff>>) {
 
 fn write(file: &Path, cut_offs: &[CutOff]) -> io::Result<()> {
     let line = |CutOff { key, bad_pieces, reason }: &CutOff| format!("{key} {bad_pieces} {reason}");
-    text_file::write(file, cut_offs.iter().map(line))
+    text_file::write(file, cut_offs.iter().map(line)).map(drop)
 }

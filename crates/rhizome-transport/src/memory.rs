@@ -25,6 +25,16 @@ enum ToRecord {
     Rival(BlockName, oneshot::Sender<()>),
 }
 
+impl ToRecord {
+    /// The block, and whether it may be a rival.
+    fn block(&self) -> (BlockName, bool) {
+        match self {
+            &ToRecord::Signed(name, may_rival) => (name, may_rival),
+            ToRecord::Rival(name, _recorded) => (*name, true),
+        }
+    }
+}
+
 /// The [`Host`] of [`Transport::start`](crate::Transport::start). It remembers only its cut-offs and what it has signed across restarts.
 pub struct Memory {
     remote: Remote<Memory>,
@@ -93,13 +103,14 @@ impl Memory {
         let mut proposals = Proposals::beside(&file)?;
         let ((signed, blocks), packets) = (mpsc::channel(), remote.clone());
         remote.spawn("signed", move || {
-            for block in blocks {
-                match block {
-                    ToRecord::Signed(name, may_rival) => {
-                        let result = proposals.note(name, may_rival);
+            while let Ok(first) = blocks.recv() {
+                // All that have come during the last sync share the next.
+                let batch = Vec::from_iter([first].into_iter().chain(blocks.try_iter()));
+                let results = proposals.note(&Vec::from_iter(batch.iter().map(ToRecord::block)));
+                for (block, result) in batch.into_iter().zip(results) {
+                    if let ToRecord::Signed(name, _) = block {
                         packets.tell(move |driver| driver.handle_saved(name.height, result));
                     }
-                    ToRecord::Rival(name, _recorded) => _ = proposals.note(name, true),
                 }
             }
         })?;
@@ -149,7 +160,9 @@ impl Memory {
 
     /// Drops the blocks up to `height`, and reports the gaps among them up to `last_block`.
     fn prune(&mut self, height: Height, last_block: Height) {
-        let pruned = self.blocks.extract_if(.., |name, _| name.height <= height);
+        let pruned = self
+            .blocks
+            .extract_if(..=BlockName { height, hash: [u8::MAX; 32].into() }, |_, _| true);
         for held in Vec::from_iter(pruned.map(|(name, _)| name.height)) {
             self.report_gap(held.below().min(last_block));
             self.floor = self.floor.max(held);
