@@ -30,7 +30,7 @@ use super::syncs::Pending;
 const MAX_LOG_BYTES: usize = 1 << 30;
 
 /// Only a fast chain makes a log of this many records.
-const LONG_LOG: usize = 6144;
+pub const LONG_LOG: usize = 6144;
 
 /// Holds the index of a record that has counted, and its complement.
 const COUNTED: &str = "deliveries.counted";

@@ -13,7 +13,7 @@ use tracing::warn;
 
 use super::disk::{Disk, is_full};
 use super::ledger::Ledger;
-use super::log::{Log, Spare};
+use super::log::{LONG_LOG, Log, Spare};
 
 const RESERVE: &str = "reserve";
 
@@ -30,7 +30,7 @@ impl Reserve {
         Ok(Self { needed: log.reserve_needed(ledger.most_records()).into(), held: held.into() })
     }
 
-    /// Follows a ledger that has gained records. The reserve shrinks only at a rewrite.
+    /// Follows a ledger that has gained records. The reserve shrinks only at the rewrite of a short log.
     pub fn follow(&self, log: &Log, ledger: &Ledger) {
         self.needed.fetch_max(log.reserve_needed(ledger.most_records()), Ordering::SeqCst);
     }
@@ -54,7 +54,12 @@ impl Reserve {
                 log.rewrite(disk, &records, Spare::Few)?;
             }
         }
-        self.needed.store(log.reserve_needed(ledger.most_records()), Ordering::SeqCst);
+        if ledger.most_records() < LONG_LOG {
+            self.needed.store(log.reserve_needed(ledger.most_records()), Ordering::SeqCst);
+        } else {
+            // A log that still grows would soon need it all again.
+            self.follow(log, ledger);
+        }
         Ok(())
     }
 
