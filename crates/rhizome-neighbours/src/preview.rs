@@ -22,7 +22,8 @@ pub struct Preview {
     /// backlog waits for crowded relays. That cut simulated p99s by 0.2 to 0.4 s. See `journal/slow-machines.md`.
     ///
     /// It also lets a tiny block pass a large one, in a simulated 55 ms for 1,304, and keeps the jobs of a block of up
-    /// to 8 KiB on the packet thread. That changes every run with such blocks. See `journal/block-rate.md`.
+    /// to 8 KiB on the packet thread. On a fast chain a producer waits neither for inventories, nor for each
+    /// confirmation once it is a window behind. That changes every run with such blocks. See `journal/block-rate.md`.
     ///
     /// And links leave filtered paths and wait for overtaken packets, a full uplink is tested, trains outlast jitter, and
     /// a path remembers its policer. That took reordered traffic from 2.2 to 1.2 times the blocks, and changes every

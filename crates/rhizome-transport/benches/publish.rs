@@ -36,8 +36,10 @@ async fn main() -> Outcome<()> {
     let (mut transports, mut receivers) = (Vec::new(), Vec::new());
     for (index, identity) in identities.into_iter().enumerate() {
         let cut_off_file = dir.path().join(index.to_string());
-        let config = TransportConfig::new(identity, roster.clone());
-        let (transport, events) = Transport::start(TransportConfig { cut_off_file, ..config })?;
+        let defaults = TransportConfig::new(identity, roster.clone());
+        // The default window keeps no blocks by time, and holds a sole producer to about 100 a second.
+        let config = TransportConfig { cut_off_file, retain_blocks: 128, ..defaults };
+        let (transport, events) = Transport::start(config)?;
         transports.push(transport);
         receivers.push(events);
     }

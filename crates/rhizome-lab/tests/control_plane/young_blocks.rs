@@ -258,6 +258,35 @@ fn a_producer_whose_turn_is_a_second_late_still_signs_it_and_gets_it_confirmed()
 }
 
 #[test]
+fn a_producer_that_is_a_window_behind_catches_up_without_waiting_for_each_confirmation() {
+    let mut net = Net::new(5, trusted(5, 4)).keeping_young_blocks();
+    net.nodes.iter_mut().for_each(|node| node.config.tuning.preview.slack = true);
+    net.start_all();
+    chain(&mut net, 1..=400, 5, &[]);
+    chain(&mut net, (402..=640).filter(|height| height % 4 != 1), 5, &[]);
+    chain(&mut net, (401..=640).step_by(4), 2, &[]);
+    net.run(1000);
+    assert_eq!((net.unconfirmed(0), net.undelivered(4, 1..=640)), (0, 0));
+}
+
+#[test]
+fn a_sole_producer_signs_a_window_between_two_inventories_while_every_neighbour_keeps_up() {
+    let mut net = Net::new(4, roster(members(4, 1), TURNS)).keeping_young_blocks();
+    net.nodes.iter_mut().for_each(|node| node.config.tuning.preview.slack = true);
+    net.start_all();
+    let put = |net: &mut Net, height| {
+        net.publish(0, height, bytes(height, 1000, 0))?;
+        assert!(net.run_until(1000, |net| net.nodes[0].disk.delivered.contains_key(&height)));
+        net.begin_confirming(0, height);
+        Ok::<_, String>(())
+    };
+    (1..=1000).for_each(|height| assert_eq!(put(&mut net, height), Ok(()), "{height}"));
+    net.nodes[3].is_paused = true;
+    let is_refused = (1001..1300).any(|height| put(&mut net, height).is_err());
+    assert!(is_refused, "a neighbour that lags still holds the producer back");
+}
+
+#[test]
 fn a_witness_is_soon_back_in_office_beside_thousands_of_young_blocks() {
     let mut net = started(4, roster(members(4, 1), TURNS));
     chain(&mut net, 1..=6000, 5, &[]);

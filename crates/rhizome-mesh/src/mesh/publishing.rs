@@ -98,6 +98,12 @@ impl<B: Backend> Mesh<B> {
         self.check_leader(height)
     }
 
+    /// Whether the schedule gives a height to this node, or may yet.
+    pub fn may_lead(&self, height: Height) -> bool {
+        self.roster().may_produce(self.multicast.around.me, height.0)
+            && self.check_leader(height) != Err(PublishError::NotProducer)
+    }
+
     /// The highest height up to this one that is listed, reached or being signed, or else the one below the chain's first.
     pub fn step_from(&self, height: Height) -> Height {
         self.producer.step_from(&self.table, height)
@@ -306,7 +312,7 @@ impl<B: Backend> Mesh<B> {
         let early = above.filter(|entry| self.table.is_own(&entry.header) && entry.is_owned());
         let early = early.map(|entry| entry.height());
         let added = Vec::from_iter(early.chain(self.producer.signing()).chain([height]));
-        retention::first_to_leave(&self.table, now, &added)
+        retention::first_to_leave(&self.table, now, &added, self.config().tuning.preview.slack)
     }
 
     /// Whether this node will not store a block unasked, although its height has no other: the height

@@ -151,7 +151,8 @@ impl<H: Host> Driver<H> {
         let may_be_signed = self.mesh.header(height).is_none()
             && self.mesh.check_block(height, &call.note, &call.bytes).is_ok();
         if may_be_signed && self.line.is_new(height) {
-            self.line.push(now, call, reply, self.dispatcher.signing().is_some());
+            let is_signing = self.dispatcher.signing().is_some();
+            self.line.push(now, (call, reply), is_signing, |height| self.mesh.may_lead(height));
             self.serve_line();
         } else {
             let (dispatcher, mut real) = self.split();

@@ -20,6 +20,8 @@ const IN_USE_FOR: Duration = Duration::from_secs(2);
 const REORDERING: Duration = Duration::from_millis(50);
 /// The usual step between heights is the least of so many.
 const STEPS: usize = 4;
+/// So many of the heights that a call skips are looked up in the schedule.
+const MAX_LOOKED_UP: usize = 256;
 /// A call that finds the mesh busy for so long is refused, and all behind it too.
 const PATIENCE: Duration = Duration::from_millis(1200);
 /// A client that is refused tries again after a second.
@@ -33,6 +35,8 @@ pub(super) struct Waiting<R> {
     pub call: Publish,
     pub reply: R,
     came_at: Time,
+    /// Some of the heights that the call skips may be this node's.
+    may_skip_own: bool,
 }
 
 /// The engine bounds the calls.
@@ -64,7 +68,13 @@ impl<R> Line<R> {
     }
 
     /// Takes a call for a [new](Self::is_new) height. `is_signing` says that an earlier call still awaits its answer.
-    pub fn push(&mut self, now: Time, call: Publish, reply: R, is_signing: bool) {
+    pub fn push(
+        &mut self,
+        now: Time,
+        (call, reply): (Publish, R),
+        is_signing: bool,
+        may_be_own: impl Fn(Height) -> bool,
+    ) {
         let height = call.height;
         let is_retry_of_several = height < std::mem::take(&mut self.last_refused);
         let finds_another = self.waiting.iter().any(|other| other.call.height != height);
@@ -73,7 +83,10 @@ impl<R> Line<R> {
         }
         self.places.remove(&height);
         let place = self.waiting.partition_point(|other| other.call.height <= height);
-        self.waiting.insert(place, Waiting { call, reply, came_at: now });
+        let skipped = self.accepted.map_or(height, |accepted| accepted.plus(1)).0..height.0;
+        let looked_up = skipped.clone().take(MAX_LOOKED_UP).chain(skipped.rev().take(1));
+        let may_skip_own = now < self.in_use_until && looked_up.map(Height).any(may_be_own);
+        self.waiting.insert(place, Waiting { call, reply, came_at: now, may_skip_own });
         if place == 0 {
             self.ask_at = now;
         }
@@ -95,7 +108,7 @@ impl<R> Line<R> {
         let height = first.call.height;
         let usual = self.steps.iter().copied().min().unwrap_or(1);
         let skips = self.accepted.is_some_and(|accepted| height > accepted.plus(usual));
-        let may_have_passed = skips && first.came_at < self.in_use_until;
+        let may_have_passed = skips && first.may_skip_own;
         let places = self.places.range(..height).map(|(_, &until)| until);
         places
             .chain(may_have_passed.then(|| first.came_at + REORDERING))
@@ -179,7 +192,7 @@ mod tests {
             for height in heights {
                 let (note, bytes) = Default::default();
                 let call = Publish { height: Height(height), note, bytes, may_leap: false };
-                self.line.push(self.now(), call, height, overlaps);
+                self.line.push(self.now(), (call, height), overlaps, |height| height.0 < 1000);
                 self.run(0);
             }
         }
@@ -222,6 +235,13 @@ mod tests {
             scene.run(50);
             assert_eq!(scene.signed.last(), Some(&(8 * step)));
         }
+    }
+
+    #[test]
+    fn a_call_that_skips_only_the_heights_of_others_does_not_wait() {
+        let mut scene = Scene::default();
+        scene.call([1000, 1001, 1020], true);
+        assert_eq!(scene.signed, [1000, 1001, 1020]);
     }
 
     #[test]
