@@ -1,7 +1,7 @@
 # What the compact format's seeds showed
 
-**Turning on the compact format, thrift and quiet failed 14 of about 290 tests in `simulator` and `attacks`. Six had causes in the node, which eight changes cure, and three showed a lab that had gone blind.**
-Two had a block that no longer goes down the forest that they test, and three expected a failure that did not come. All figures are simulated.
+**Turning on the compact format, thrift and quiet failed 14 of about 290 tests in `simulator` and `attacks`. Seven had causes in the node, which nine changes cure, and three showed a lab that had gone blind.**
+One only had a block that no longer goes down the forest that it tests, and three expected a failure that did not come. All figures are simulated.
 
 Each cure had to leave other runs alone, or it would have reshuffled the seeds again. The target's runs among 24 nodes keep their hashes on three seeds.
 
@@ -14,6 +14,7 @@ Each cure had to leave other runs alone, or it would have reshuffled the seeds a
 | `good_nodes_among_a_majority_of_slow_relays_are_lean` | The producer dealt its three good neighbours most stripes, and then penalised them for taking too much. As suspects they were no witnesses, so no stripe was seen to spread, and all parity was released for every block. | What a first hop is dealt beyond a sixth of the block is not greed. | Seeds 1 and 8 received 1.46 and 1.59 blocks, and now 1.31 and 1.36. |
 | `blocks_of_an_outage_go_down_the_trees_on_other_seeds_too`, seed 44 | A block left 0.3 s after the first link was back, through two first hops. Before any was seen to relay, the others timed out and took second copies. A block signed with no neighbour also stated the pace of links without loss. | While all its links are under 4 s old, a producer trusts each first hop until its limit. With no neighbour it states the pace at 30 % loss. | The producer sent 3.05 times the blocks. The pace and the rule on greed gave 2.92, and the trust 2.71. |
 | `the_block_after_fast_lines_have_fallen_is_on_time_on_other_seeds_too`, seed 60 | Relays that carried 200 Mbit/s cut 2,000 only to 900 or 1,200, since their peak was from before the fall. They went on losing two thirds. | One sample of a fast uplink that meets a queue, and loses over a third beyond its idle loss, cuts to what was carried. | The mean p99 of 24 seeds: 1,301 → 1,261 ms. The worst fell from 1,554 to under 1,400. |
+| `no_cover_keeps_a_withholder_in_the_trees_for_long`, which still failed with [35 generations](#tests-that-were-changed) | Parents that keep back half were late with only about a fifth of what they were seen to handle. Parity completed the block before most requests had timed out, and those counted for nothing. | In a short, fast block, an overdue generation that parity has replaced counts as late. | The median p99 of blocks 31 to 40, on four seeds each of two covers: 312 → 257 ms. Seven runs gained, and one went from 322 to 476. |
 
 ### What failed
 
@@ -27,6 +28,8 @@ Each cure had to leave other runs alone, or it would have reshuffled the seeds a
 | | The trust for blocks that are sent again too | 2.48, but on two seeds of six such a block stood still for a second |
 | The fall | Telling the neighbours of a deep cut at once | Their paths opened 0.3 s sooner, and the block was no quicker |
 | | The deeper cut, but only after two samples | 1,295 ms |
+| The covers | Shorter rounds, a lower threshold or both, while a neighbour is a suspect | 221 to 503 ms, which is as before |
+| | Counting what parity has replaced with no margin | 336 ms |
 
 Seed 7 of the heal still takes 1,520 ms. Its stated pace is under twice too slow, and it is as late without thrift. The ocean still drops half of the first block, since idle limits lapse upwards.
 

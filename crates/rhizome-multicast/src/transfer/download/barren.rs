@@ -1,4 +1,4 @@
-//! Finding the parents that brought nothing of a short block.
+//! Finding the parents that brought too little of a short block.
 //!
 //! Withholders that strike together starve each other. One that is starved has nothing to keep back while it is
 //! asked, so [`owed`](super::owed) misses it. A short block is also only one round of its ledger, which the next good
@@ -6,8 +6,8 @@
 
 use rhizome_wire::wire::STRIPES;
 
-use super::parent;
 use super::request::{Pending, SenderRecord};
+use super::{parent, short};
 use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::slot::Slot;
@@ -19,6 +19,27 @@ const SHORT_BLOCK: usize = 2 * STRIPES;
 /// An honest relay may well lose fewer stripes than this to one failure further up.
 const FEWEST_STRIPES: usize = 4;
 
+/// The parent of each overdue source generation that parity has replaced. A block that leaves its producer within half
+/// a timeout is whole before most of those are requested elsewhere, so a parent with an excuse would seldom count as late.
+pub(super) fn outrun_parents<B: Backend>(view: &View<'_, B>, generations: &[Pending]) -> Vec<Slot> {
+    let sources = view.block.sources();
+    if !is_short(view) || view.seeding_time(sources) >= SHORT / 2 || !view.is_before_deadline() {
+        return Vec::new();
+    }
+    let parent = |(generation, pending): (usize, &Pending)| {
+        let request = pending.request.filter(|request| !request.kind.is_pull())?;
+        let margin = view.slowdown() + short(view, view.neighbours.get(request.sender)?);
+        let is_overdue = view.now > pending.due(view, generation) + margin;
+        (is_overdue && view.block.generation(generation).rank() == 0).then_some(request.sender)
+    };
+    generations[..sources].iter().enumerate().filter_map(parent).collect()
+}
+
+/// A small block is not judged here. Its forest has several roots to a stripe, and its requests take short cuts.
+fn is_short<B: Backend>(view: &View<'_, B>) -> bool {
+    view.block.sources() <= SHORT_BLOCK && view.block.root().1 == Size::Large
+}
+
 /// Whether a parent has timed out in several stripes and sent no piece, although nothing was seen to hinder it. It is
 /// asked once the other neighbours have brought the whole block.
 pub(super) fn is_barren<B: Backend>(
@@ -28,9 +49,7 @@ pub(super) fn is_barren<B: Backend>(
     sender: &SenderRecord,
 ) -> bool {
     let sources = view.block.sources();
-    // A small block's forest has several roots to a stripe, and its requests take short cuts.
-    let is_short = sources <= SHORT_BLOCK && view.block.root().1 == Size::Large;
-    if !is_short || sender.useful > 0 || neighbour.id == view.block.producer() {
+    if !is_short(view) || sender.useful > 0 || neighbour.id == view.block.producer() {
         return false;
     }
     let is_failed = |&stripe: &usize| {

@@ -31,7 +31,7 @@ use rhizome_link::{Pacer, PeerId, Time};
 use rhizome_trace::{Event, Way};
 use rhizome_wire::wire::{Advertised, RankReport, STRIPES, piece_wire_bytes};
 
-use self::barren::is_barren;
+use self::barren::{is_barren, outrun_parents};
 use self::feedback_timers::FeedbackTimers;
 pub(super) use self::feedback_timers::Repeats;
 use self::lag::Lags;
@@ -158,7 +158,11 @@ impl Download {
         self.claims.review(view, &self.generations, strike);
     }
 
-    fn strike_barren_parents<B: Backend>(&mut self, view: &View<'_, B>) {
+    /// The block has just become whole.
+    fn judge_parents<B: Backend>(&mut self, view: &View<'_, B>) {
+        for slot in outrun_parents(view, &self.generations) {
+            self.observe(view, slot, Observation::Late);
+        }
         for link @ (slot, neighbour) in view.peer_links() {
             if is_barren(view, &self.generations, link, &self.senders[slot]) {
                 self.conduct.push((neighbour.id, Observation::Barren));
@@ -303,7 +307,7 @@ impl Download {
                 self.finish(view, generation);
                 if is_last {
                     self.feedback.hurry_all(view.now, Repeats::Once);
-                    self.strike_barren_parents(view);
+                    self.judge_parents(view);
                 }
             }
             Completion::Undone => {
