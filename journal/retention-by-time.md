@@ -48,7 +48,7 @@ The real runs shared three cores with other work, so five of the six reached onl
 | From its restart until it is ready, s | 0.5, 0.7 | 1.3, 1.4, 1.5 |
 | Until it is a witness in office again, s, one run each | 0.7 | **8.6** |
 
-Other work kept those cores busy. The runs with a tail had 54, 207 and 290 answers of 503 among 9,300 to 14,500, and those without had 34 and 48 among 3,200 and 8,800. We did not trace that.
+Other work kept those cores busy. The runs with a tail had 54, 207 and 290 answers of 503 among 9,300 to 14,500, and those without had 34 and 48 among 3,200 and 8,800. [The block rate](block-rate.md) has the causes.
 
 ## What failed
 
@@ -64,7 +64,7 @@ We first played 580 of the control plane's tests with the tail on. Most that fai
 - A chain whose blocks are all near `max_block_size` has little tail, and no longer the 32 MiB in memory. At 160 blocks a second the tail ends after 51 s.
 - A node without a host fetches only a window of what it missed, as before.
 - Neighbours read 32 small blocks a second for a node, and two more for each new block. Behind one pin, a long tail of a chain that has stopped comes slowly.
-- A witness that returns surveys the names of the whole tail, at about 1,000 a second. So does a new one, by reading, while a handover pauses confirmations. Closing the tail in place of that would change the witnesses' protocol, and needs a model first.
+- A witness that returns [compares the tail's names by digests](block-rate.md). One that lacks the blocks surveys their names at about 1,000 a second. So does a new one, by reading, while a handover pauses confirmations. Closing the tail in place of that would change the witnesses' protocol, and needs a model first.
 - The audit's `chores`, `limits`, `ordeals` and `extremes` still count 160 files or blocks, and were not run. Most of the control plane plays without a tail, and half of the wide histories play both ways.
 
 ## Tests that changed
