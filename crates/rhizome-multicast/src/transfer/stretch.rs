@@ -2,7 +2,7 @@
 //!
 //! A large block that comes more slowly than its producer sends it waits for cores or lines. Haste cannot help it
 //! before its end, and every turn, review and frame of feedback takes some of those cores. So their periods
-//! *stretch* with the block's pace. See `journal/real-waste.md`.
+//! *stretch* with the block's pace, and so does the schedule by which a generation is late. See `journal/real-waste.md`.
 
 use rhizome_link::Time;
 use rhizome_wire::wire::STRIPES;
@@ -13,17 +13,33 @@ use crate::trees::Size;
 
 /// The most by which a period stretches. A tick is then as long as a turn may be.
 const MOST: f32 = 2.5;
+/// The most by which the schedule stretches. The last generation of the target load is then still due in time.
+const MOST_EXPECTED: f32 = 2.0;
 /// Fewer generations than this show the way from the producer, and not the pace.
 const LEAST_COMPLETE: usize = 8;
 /// A node that lacks no more generations than this waits for the last of each stripe, so that every delay counts.
 pub(super) const LAST_ROUND: usize = STRIPES;
 
 /// The factor, from 1 to [`MOST`], by which the periods of work on a block stretch.
-pub(super) fn of<B: Backend>(block: &Assembly<B>, now: Time) -> f32 {
-    let is_midway = block.complete() >= LEAST_COMPLETE && block.lacking() > LAST_ROUND;
-    if !is_midway || !block.is_live(now) || block.is_growing() || block.root().1 == Size::Small {
+pub(super) fn of_periods<B: Backend>(block: &Assembly<B>, now: Time) -> f32 {
+    if block.lacking() > LAST_ROUND && block.is_live(now) {
+        slowness(block, now, MOST)
+    } else {
+        1.0
+    }
+}
+
+/// The factor, from 1 to [`MOST_EXPECTED`], by which a block's generations are expected later than its producer states.
+/// Only arrivals count, or a standstill would put off its own timeouts.
+pub(super) fn of_schedule<B: Backend>(block: &Assembly<B>) -> f32 {
+    slowness(block, block.completed_since(1), MOST_EXPECTED)
+}
+
+fn slowness<B: Backend>(block: &Assembly<B>, as_of: Time, most: f32) -> f32 {
+    let is_paced = block.root().1 == Size::Large && !block.is_own() && !block.is_growing();
+    if !is_paced || block.complete() < LEAST_COMPLETE {
         return 1.0;
     }
     // A header may state a pace of zero, and `min` passes over what is not a number.
-    block.pace(now).div_duration_f32(block.header().fields().pace).min(MOST)
+    block.recent_pace(as_of).div_duration_f32(block.header().fields().pace).min(most).max(1.0)
 }

@@ -1,5 +1,6 @@
 //! One transfer among scripted neighbours.
 
+mod stretch;
 mod thrift;
 
 use rand::SeedableRng;

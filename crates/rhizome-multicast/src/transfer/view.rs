@@ -128,7 +128,7 @@ impl<'a, B: Backend> View<'a, B> {
         }
         let since = self.block.completed_since(self.block.sources().div_ceil(NEWS_SHARE));
         let stretch =
-            if self.tuning.preview.lean { stretch::of(self.block, self.now) } else { 1.0 };
+            if self.tuning.preview.lean { stretch::of_periods(self.block, self.now) } else { 1.0 };
         ((self.now - since) / FRAMES_PER_NEWS)
             .mul_f64(stretch.min(MOST_STRETCH).into())
             .min(SLOWEST_FEEDBACK)
@@ -188,9 +188,14 @@ impl<'a, B: Backend> View<'a, B> {
         self.block.lacking() <= TAIL && self.is_before_deadline()
     }
 
-    /// How long the producer expects to take to send so many generations.
+    /// How long the producer expects to take to send so many generations, [stretched](stretch) if they come more slowly.
     pub fn seeding_time(&self, generations: usize) -> Duration {
-        self.block.header().fields().pace * generations as u32
+        let stated = self.block.header().fields().pace * generations as u32;
+        if self.tuning.preview.lean {
+            stated.mul_f64(stretch::of_schedule(self.block).into())
+        } else {
+            stated
+        }
     }
 
     /// How long so many generations take. That is their [`seeding_time`](Self::seeding_time), unless the block has come

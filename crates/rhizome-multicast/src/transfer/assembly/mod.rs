@@ -310,11 +310,6 @@ impl<B: Backend> Assembly<B> {
         (now - self.completed_since(recent)) / recent as u32
     }
 
-    /// The same, but no less than the producer states.
-    pub fn pace(&self, now: Time) -> Duration {
-        self.header().fields().pace.max(self.recent_pace(now))
-    }
-
     /// How many generations have become complete after this time.
     pub fn completed_after(&self, at: Time) -> usize {
         self.complete() - self.completions.partition_point(|&completed_at| completed_at <= at)

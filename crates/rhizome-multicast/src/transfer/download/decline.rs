@@ -95,7 +95,7 @@ impl<'a, B: Backend> Forecast<'a, B> {
         {
             return None;
         }
-        let stated = view.time_for(1);
+        let stated = view.time_for(1).min(block.header().fields().pace);
         let pace = stated.max(block.recent_pace(view.now));
         // Waiting is free for a node that is ahead of the farthest. And where the block comes more slowly than its
         // producer sends it, cores or lines are full, so that one more generation would delay all the others.

@@ -30,7 +30,7 @@ impl Node {
         node
     }
 
-    fn live_with(change: impl FnOnce(&mut Header)) -> Node {
+    pub(super) fn live_with(change: impl FnOnce(&mut Header)) -> Node {
         let mut fields = header(1, BLOCK_LEN).fields().clone();
         change(&mut fields);
         let mut node = Node::with_header(ME, fields.sign::<Ristretto>(&identity(PRODUCER)));
@@ -39,7 +39,7 @@ impl Node {
     }
 
     /// Plays on until the block has this age. The parent brings each generation at the age that `arrives` gives.
-    fn play(&mut self, until: u64, arrives: impl Fn(usize) -> u64) {
+    pub(super) fn play(&mut self, until: u64, arrives: impl Fn(usize) -> u64) {
         while self.now_ms < BORN_MS + until {
             self.now_ms += 1;
             for generation in 0..self.transfer.block().generations().len() {
@@ -64,7 +64,7 @@ impl Node {
         (0..reports.len()).filter(is_declined).collect()
     }
 
-    fn hear_of(&mut self, slot: Slot, generation: usize, report: RankReport) {
+    pub(super) fn hear_of(&mut self, slot: Slot, generation: usize, report: RankReport) {
         self.hear(slot, &Feedback { first: generation as u16, ..self.feedback(vec![report]) });
     }
 

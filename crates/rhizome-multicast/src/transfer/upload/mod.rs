@@ -656,8 +656,14 @@ fn redundancy<B: Backend>(
 ) -> Redundancy {
     let loss = neighbour.likely_loss();
     let Some(age) = view.age() else { return Redundancy::unhurried(loss) };
+    // The whole mesh waits for a repair at the producer, however busy that is.
+    let starved_ms = if view.block.is_own() { 0.0 } else { in_ms(view.block.starved_for()) };
+    let is_relay =
+        matches!(view.advertised(slot, generation), Advertised::Subscription { size: 2.., .. });
+    let least =
+        if view.tuning.preview.lean { redundancy::least_price(is_relay, starved_ms) } else { 0.0 };
     if redundancy::has_leisure(view, generation, slot) {
-        return Redundancy::thin(loss);
+        return Redundancy::thin(loss).at_least(least);
     }
     let pace_ms = in_ms(view.seeding_time(1));
     // The tree delay adds up least delays. The slowest of all routes wanders twice as far as a usual one.
@@ -677,9 +683,8 @@ fn redundancy<B: Backend>(
     let repair_ms =
         in_ms((neighbour.link.rtt.saturating_sub(view.wander)).max(neighbour.link.min_rtt));
     let price = redundancy::repair_price(repair_ms, slack_ms, piece_ms);
-    // The whole mesh waits for a repair at the producer, however busy that is.
-    let starved_ms = if view.block.is_own() { 0.0 } else { in_ms(view.block.starved_for()) };
     Redundancy { loss, repair_price: redundancy::price_when_starved(price, starved_ms) }
+        .at_least(least)
 }
 
 #[cfg(test)]

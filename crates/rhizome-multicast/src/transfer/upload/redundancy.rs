@@ -25,6 +25,9 @@ const REPAIR_PIECES: f32 = 5.0;
 const STARVED_MS: f32 = 30.0;
 /// What a repair costs in pieces if only CPU counts.
 const LEAST_PRICE: f32 = 3.0;
+/// What a repair's own work costs in pieces on crowded machines, for a leaf and for a relay. A relay passes a short run
+/// on in several, and its subtree asks second senders meanwhile. See `journal/real-waste.md`.
+const CROWDED_PRICES: [f32; 2] = [6.0, 20.0];
 /// What a repair costs in pieces if the receiver [has leisure](has_leisure): periodic feedback asks for it anyway.
 const THIN_PRICE: f32 = 1.0;
 /// A thin burst seldom takes more repairs than this.
@@ -76,6 +79,11 @@ pub(super) fn price_when_starved(price: f32, starved_ms: f32) -> f32 {
     (price / (1.0 + starved_ms / STARVED_MS)).max(LEAST_PRICE)
 }
 
+/// The least price of a repair at a relay that has waited `starved_ms` for a core.
+pub(super) fn least_price(is_for_relay: bool, starved_ms: f32) -> f32 {
+    CROWDED_PRICES[usize::from(is_for_relay)] * (starved_ms / STARVED_MS).min(1.0)
+}
+
 /// Whether a subscriber is a leaf, and the rest of the block takes longer than all the repairs of a thin burst.
 /// A relay never has leisure, since it would pass a short run on in ever smaller ones.
 pub(super) fn has_leisure<B: Backend>(view: &View<'_, B>, generation: usize, slot: Slot) -> bool {
@@ -94,6 +102,10 @@ impl Redundancy {
     /// For a burst that nobody is waiting for.
     pub fn unhurried(loss: f32) -> Redundancy {
         Redundancy { loss, repair_price: REPAIR_PIECES }
+    }
+
+    pub fn at_least(self, price: f32) -> Redundancy {
+        Redundancy { repair_price: self.repair_price.max(price), ..self }
     }
 
     /// How many pieces to send for a rank to rise by `wanted`.
