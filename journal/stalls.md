@@ -36,6 +36,12 @@ One for D1 handed a header over only where the gate had none, which would have l
 
 A history took 3.7 s of CPU on a crowded machine, so 5,000 need about five core-hours. **Those have not been played.** At the rate of 0.5.0, 942 would have shown no stall one time in 14, so they are weak evidence against a rarer cause.
 
+## A ninth cause
+
+Seed 221,055 stalled after the compact format had reshuffled the histories. One of two witnesses had inherited two blocks that its judge refused, so it listed them in its votes and offered them to nobody. The producer had pruned them.
+An empty member needed that vote, and an inquiry began only at a height with a header, so it was never ready while the chain stood still. Followers already asked their pins about such heights.
+Now a member that is out of date inquires about a needed height that no neighbour has offered for 10 s (`unheard.rs`). Offering refused blocks would be quicker, but a judge refuses a block so that its node does not spread it.
+
 ## Histories with a fast chain
 
 The wide histories seldom outran a window with the tail on, and demanded nothing of it. `Plot::fast` adds rushes of 200 blocks a second, while the nodes that a quorum can spare are away. No node may then prune a young block, and all must deliver those in the end.

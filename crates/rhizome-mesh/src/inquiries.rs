@@ -29,6 +29,7 @@ use crate::rechecks::{self, ASK_AGAIN_AFTER, Rechecks, SETTLE_AFTER};
 use crate::search::Searches;
 use crate::survey::Survey;
 use crate::table::{Entry, Table};
+use crate::unheard::Unheard;
 
 /// The most blocks that are sought at once.
 const MAX_SOUGHT: usize = 16;
@@ -76,6 +77,7 @@ pub(crate) struct Inquiries {
     round: Option<Round>,
     pub rechecks: Rechecks,
     pub canvasses: Canvasses,
+    pub unheard: Unheard,
     was_up_to_date: bool,
 }
 
@@ -212,7 +214,9 @@ impl Inquiries {
         let Some(round) = &mut self.round else { return Vec::new() };
         let (waited, mut sought) = (now - round.began, Vec::new());
         round.heights.retain(|&height| {
-            let is_in_doubt = || gate.in_doubt(table).any(|other| other == height);
+            let is_in_doubt = || {
+                gate.in_doubt(table).chain(self.unheard.overdue(now)).any(|other| other == height)
+            };
             if !table.listed(height).map_or_else(is_in_doubt, Entry::is_awaited) {
                 return false;
             }
@@ -305,12 +309,13 @@ impl Inquiry {
         polls: &Polls,
     ) -> Option<Choice> {
         let (entry, mut namers) = (table.listed(height), BTreeMap::<_, Vec<(PeerId, Post)>>::new());
-        let first = entry.map(|entry| entry.header.hash()).or(gate.ignored_at(height).next())?;
         for (member, sheet) in survey.sheets() {
             if let Some(name) = sheet.names.get(&height).filter(|name| name.is_held) {
                 namers.entry(name.hash).or_default().push((member, sheet.post));
             }
         }
+        let known = entry.map(|entry| entry.header.hash()).or(gate.ignored_at(height).next());
+        let first = known.or(namers.keys().next().copied())?;
         let others = namers.iter().filter(|(hash, _)| **hash != first).flat_map(|(_, who)| who);
         let is_outvoted = polls.is_most(others.copied(), false);
         let is_most = |who: &[(PeerId, Post)]| polls.is_most(who.iter().copied(), false);

@@ -34,6 +34,7 @@ mod skip_survey;
 mod survey;
 mod table;
 mod turns;
+mod unheard;
 
 // What puts blocks into the table, and fills them.
 mod answers;

@@ -41,6 +41,35 @@ fn a_follower_is_ready_without_a_block_that_its_judge_refuses_and_its_pin_does_n
     assert_eq!((net.undelivered(4, 1..=10), net.undelivered(4, [2])), (1, 1));
 }
 
+/// The producer has pruned block 2. Node 1 has only inherited it at a return, so it lists it and does not offer it.
+#[test]
+fn a_member_is_ready_although_no_neighbour_offers_a_block_that_a_witness_lists() {
+    let mut all = members(4, 1);
+    all.iter_mut().enumerate().for_each(|(node, member)| member.stake = u64::from(node < 3));
+    let mut net = Net::new(4, roster(all, Schedule::Any));
+    [0, 2].into_iter().for_each(|node| net.nodes[node].config.retain_blocks = 4);
+    net.nodes[0].config.publish_copies = 1;
+    (0..3).for_each(|node| net.start(node));
+    net.run(15_000);
+    net.stop(1);
+    (1..=3).for_each(|height| assert_eq!(put(&mut net, 0, height), Ok(())));
+    net.start(1);
+    let refused = net.signed[1].clone();
+    refuse(&mut net, 1, &[&refused]);
+    net.run(15_000);
+    for height in 4..=10 {
+        assert_eq!(put(&mut net, 0, height), Ok(()), "at {height}");
+        net.run(2000);
+    }
+    net.run(20_000);
+    assert!(net.nodes[0].disk.floor >= 2 && net.undelivered(1, [2]) == 1);
+    net.stop(2);
+    net.start(3);
+    assert!(!net.run_until(8000, |net| net.is_ready(3)), "it is ready without block 2");
+    assert!(net.run_until(20_000, |net| net.is_ready(3)), "it is never ready");
+    assert_eq!(net.undelivered(3, 1..=10), 0);
+}
+
 /// Eight members run, of which two produce. [`FOLLOWER`] pins node 7, and has yet to start.
 fn with_a_follower() -> Net {
     let mut net = Net::new(9, roster(members(8, 2), Schedule::Any));

@@ -186,13 +186,15 @@ impl<B: Backend> Mesh<B> {
             self.table.revoke_excuses();
             self.gate.revoke_excuses();
         }
-        let stuck = self.fetcher.stuck(
+        let mut stuck = self.fetcher.stuck(
             now,
             (&self.table, &self.multicast.transfers),
             &self.inventories,
             &self.gate,
         );
         let own = Holdings { table: &self.table, gate: &self.gate };
+        self.inquiries.unheard.review(now, (&own, &self.inventories), &self.polls);
+        stuck.extend(self.inquiries.unheard.overdue(now));
         self.inquiries.rechecks.review_unoffered(now, (&own, &self.inventories), &self.polls);
         self.inquiries.handle_upkeep(now, (&stuck, &own), &mut self.polls, &self.searches);
         let Mesh { inquiries, table, gate, .. } = self;

@@ -63,6 +63,12 @@ fn a_refounding_amid_judges_and_failing_disks_ends() {
 }
 
 #[test]
+fn an_empty_node_gets_ready_beside_a_witness_that_has_inherited_what_its_judge_refuses() {
+    let findings = play([Plot::wide(221_055)].into_iter(), None);
+    assert!(!findings.breaches.contains_key(&Breach::Stall), "found Stall");
+}
+
+#[test]
 fn a_node_that_restarts_without_its_files_is_not_ready_before_it_has_them() {
     let findings = play([Plot::wide(200_168)].into_iter(), None);
     assert!(!findings.breaches.contains_key(&Breach::ReadyWithoutFile), "found ReadyWithoutFile");
