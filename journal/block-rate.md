@@ -74,7 +74,7 @@ So the witness sends a digest of 256 of its own names, and a source that has the
 
 Both cures are behind `slack`, and each has a test in virtual time. Neither is measured on real nodes.
 
-- A sole producer signed nothing that would push a block out of the window before every neighbour's inventory listed it. Those come every 0.3 s, which holds a window of 128 to about 400 blocks a second. Now their feedback counts too.
+- A sole producer signed nothing that would push a block out of the window before every neighbour's inventory listed it. Those come every 0.3 s, which holds a window of 128 to about 400 blocks a second (calculated). Now their feedback counts too.
   Without a tail the wait stays, since nodes further away would lose blocks. So a `Transport` with its default window of 32 publishes about 80 a second.
 - One of five producers that had fallen a window behind got `busy` until each of its blocks was confirmed. It never caught up, and then got 410 for 218 to 424 heights of 3,040, in four real runs at 160 a second.
 
