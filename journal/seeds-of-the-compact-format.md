@@ -31,6 +31,9 @@ Each cure had to leave other runs alone, or it would have reshuffled the seeds a
 | The covers | Shorter rounds, a lower threshold or both, while a neighbour is a suspect | 221 to 503 ms, which is as before |
 | | Counting what parity has replaced with no margin | 336 ms |
 
+The ocean's cure at first took a generation of which nothing had come for stopped, however young its request. That changed a run with a block of one byte, fault mix 7401896, and [its open bug](bugs/late-mixes-of-the-sixth-edition.md) showed again.
+There the restarted producer had cut off a polluter that was a witness, and stayed at six answers of seven. So that seed holds only by chance.
+
 Seed 7 of the heal still takes 1,520 ms. Its stated pace is under twice too slow, and it is as late without thrift. The ocean still drops half of the first block, since idle limits lapse upwards.
 
 ## A thirteenth peer

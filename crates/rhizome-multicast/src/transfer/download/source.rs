@@ -103,10 +103,11 @@ fn source<B: Backend>(
 /// path may then all be waiting for each other, with nothing crossing that a pull could duplicate.
 fn has_run_dry<B: Backend>(view: &View<'_, B>, generation: usize, pending: &Pending) -> bool {
     let state = view.block.generation(generation);
-    let has_no_more = |sender| view.peers.report(sender, generation).rank() <= state.rank();
+    let Some(request) = pending.request else { return false };
+    let moved_at = state.last_arrival().map_or(request.at, |last| last.at);
     view.block.lacking() <= TAIL
-        && state.last_arrival().is_none_or(|last| view.now - last.at > SHORT * PATIENCE)
-        && pending.request.is_some_and(|request| has_no_more(request.sender))
+        && view.now - moved_at > SHORT * PATIENCE
+        && view.peers.report(request.sender, generation).rank() <= state.rank()
 }
 
 /// Whether the trees should yet bring a generation to some other peer. The producer has each one first, so
