@@ -39,8 +39,11 @@ impl Proposals {
                 && hash.len() < 2 * size_of::<BlockHash>()
         };
         match text_file::read_appended(&file, parse, may_be_torn) {
-            Ok(signed) => {
-                Ok(Proposals { file, signed: signed.into_iter().collect(), written: None })
+            Ok(lines) => {
+                // A rival may have been appended below heights that the file has lost.
+                let mut signed = BTreeSet::from_iter(lines);
+                keep_highest(&mut signed);
+                Ok(Proposals { file, signed, written: None })
             }
             Err(error) => Err(StartError::Signed(file, error)),
         }
@@ -99,10 +102,14 @@ fn admit(
         }
     }
     signed.insert(name);
+    keep_highest(signed);
+    Ok(())
+}
+
+fn keep_highest(signed: &mut BTreeSet<BlockName>) {
     while signed.len() > MAX_KEPT {
         signed.pop_first();
     }
-    Ok(())
 }
 
 #[cfg(test)]
@@ -127,6 +134,16 @@ mod tests {
         assert!(matches!(note(&mut open(), oldest - 1, 6), Err(PublishError::TooOld)));
         assert!(matches!(note(&mut open(), oldest, 4), Err(PublishError::Conflict { .. })));
         note(&mut open(), oldest, 5).unwrap();
+    }
+
+    #[test]
+    fn nor_is_it_after_a_rival_below_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || Proposals::beside(&dir.path().join("cut-offs")).unwrap();
+        let mut proposals = open();
+        proposals.note(&Vec::from_iter((1..=MAX_KEPT as u64 + 9).map(|at| (name(at, 5), false))));
+        proposals.note(&[(name(1, 6), true)]).remove(0).unwrap();
+        assert!(matches!(note(&mut open(), 2, 6), Err(PublishError::TooOld)));
     }
 
     #[test]
