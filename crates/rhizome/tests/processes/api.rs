@@ -341,19 +341,20 @@ fn held_connections_shut_out_neither_the_tokens_owner_nor_the_probes() {
     });
 }
 
-/// A client without the token that asks for block 1, and reads nothing yet. Those that want a range share no room.
-fn ask_slowly(node: &Node, wants_a_range: bool) -> TcpStream {
+/// A client without the token that asks for a block, and reads nothing yet. Those that want a range share no room.
+fn ask_slowly(node: &Node, height: u64, wants_a_range: bool) -> TcpStream {
     let mut stream = TcpStream::connect(node.files.api).unwrap();
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
     let range = if wants_a_range { "range: bytes=0-\r\n" } else { "" };
-    let request =
-        format!("GET /v1/blocks/1 HTTP/1.1\r\nhost: localhost\r\n{range}connection: close\r\n\r\n");
+    let request = format!(
+        "GET /v1/blocks/{height} HTTP/1.1\r\nhost: localhost\r\n{range}connection: close\r\n\r\n"
+    );
     stream.write_all(request.as_bytes()).unwrap();
     stream
 }
 
-fn begin_reading(node: &Node, wants_a_range: bool) -> TcpStream {
-    let (mut stream, mut status) = (ask_slowly(node, wants_a_range), [0; 12]);
+fn begin_reading(node: &Node, height: u64, wants_a_range: bool) -> TcpStream {
+    let (mut stream, mut status) = (ask_slowly(node, height, wants_a_range), [0; 12]);
     stream.read_exact(&mut status).unwrap();
     assert_eq!(&status, if wants_a_range { b"HTTP/1.1 206" } else { b"HTTP/1.1 200" });
     stream
@@ -377,7 +378,7 @@ fn readers_that_take_all_the_room_do_not_keep_others_from_a_block() {
     let (network, large) = network_with_a_large_block();
     let node = &network.nodes[0];
     // Sixteen fill the room, and four more the spare room until they are cut off.
-    let mut slow: Vec<_> = (0..20).map(|_| begin_reading(node, true)).collect();
+    let mut slow: Vec<_> = (0..20).map(|_| begin_reading(node, 1, true)).collect();
     node.await_blocks([2]);
     assert!(node.block(2).body == block(2));
     node.await_bytes(1, &large);
@@ -385,9 +386,25 @@ fn readers_that_take_all_the_room_do_not_keep_others_from_a_block() {
 }
 
 #[test]
+fn nor_do_readers_of_so_many_whole_blocks() {
+    let (network, large) = (Network::ready(1), noise(1, 8 << 20));
+    let node = &network.nodes[0];
+    for height in 1..=21 {
+        assert_eq!(node.publish(height, &large).status, node.taken);
+    }
+    network.spread([22]);
+    let mut slow: Vec<_> = (1..=20).map(|height| begin_reading(node, height, false)).collect();
+    node.await_blocks([22]);
+    assert!(node.block(22).body == block(22));
+    node.await_bytes(21, &large);
+    assert!(gets_all(slow.swap_remove(0), &large), "a reader that had room was cut off");
+    assert!(!gets_all(slow.swap_remove(16), &large), "the readers never filled the room");
+}
+
+#[test]
 fn any_number_of_slow_readers_of_one_block_take_its_room_once() {
     let (network, large) = network_with_a_large_block();
-    let slow: Vec<_> = (0..60).map(|_| begin_reading(&network.nodes[0], false)).collect();
+    let slow: Vec<_> = (0..60).map(|_| begin_reading(&network.nodes[0], 1, false)).collect();
     assert!(network.nodes[0].block(2).body == block(2));
     assert!(slow.into_iter().all(|stream| gets_all(stream, &large)));
 }
@@ -396,8 +413,8 @@ fn any_number_of_slow_readers_of_one_block_take_its_room_once() {
 fn the_nodes_own_client_passes_readers_that_wait_for_room() {
     let (network, large) = network_with_a_large_block();
     let node = &network.nodes[0];
-    let _with_room: Vec<_> = (0..20).map(|_| begin_reading(node, true)).collect();
-    let waiting = ask_slowly(node, true);
+    let _with_room: Vec<_> = (0..20).map(|_| begin_reading(node, 1, true)).collect();
+    let waiting = ask_slowly(node, 1, true);
     let own = node.request("GET", "/v1/blocks/1", &[("authorization", &node.bearer())], &[]);
     waiting.set_nonblocking(true).unwrap();
     assert!(waiting.peek(&mut [0]).is_err(), "the reader that came first was answered first");

@@ -130,6 +130,12 @@ first = node.roster()
 named = first + 'name = "Zo\u00eb"'
 assert node.set_roster(named, dry_run=True)["dry_run"] and node.roster() == first
 assert not node.set_roster(named)["dry_run"] and node.status()["name"] == "Zo\u00eb"
+taken = node.set_roster(named + "\n[[member]]\nkey = 5", sift_with=bytes(32), number=2)
+assert [entry["index"] for entry in taken["sifted"]] == [1] and "number = 2" in node.roster()
+try:
+    sys.exit(node.set_roster(first, number=1))
+except client.Refused as refusal:
+    assert refusal.error == "older_roster"
 print(node.evidence())
 "#;
     if lacks_python() {
