@@ -11,10 +11,12 @@ Each cure had to leave other runs alone, or it would have reshuffled the seeds a
 |---|---|---|---|
 | `the_first_block_is_on_time_after_slow_lines_have_healed_in_silence` | The header states the pace of a slow line, five times too slow. Thrift took that for leisure, and sent thin bursts until the block's end. | A block that comes twice as fast as stated is timed by its own arrivals: `View::time_for`. | The mean p99 of 12 seeds: 1,374 → 1,213 ms. 0.5.0 had 1,236. |
 | `a_narrow_ocean_path_is_known_before_the_first_block` | All six nodes beyond the ocean had parts of the last generations, and requested them from each other. The toll on a narrow path priced a pull from Europe at 6 s. | No toll on a generation of the tail that has stopped, and whose sender has no more. | Seeds over 2 s: 2 → 0 of 24, and the worst 2,590 → 1,971 ms. 0.5.0 had 5 of 16. |
-| `good_nodes_among_a_majority_of_slow_relays_are_lean` | The producer dealt its three good neighbours most stripes, and then penalised them for taking too much. As suspects they were no witnesses, so no stripe was seen to spread, and all parity was released for every block. | What a first hop is dealt beyond a sixth of the block is not greed. | Seeds 1 and 8 received 1.46 and 1.59 blocks, and now 1.31 and 1.36. |
+| `good_nodes_among_a_majority_of_slow_relays_are_lean` | The producer dealt its three good neighbours most stripes, and then penalised them for taking too much. As suspects they were no witnesses, so no stripe was seen to spread, and all parity was released for every block. | What a first hop is dealt beyond a sixth of the block is not greed. | Seeds 1 and 8 received 1.46 and 1.59 blocks, and now 1.34 and 1.36. |
 | `blocks_of_an_outage_go_down_the_trees_on_other_seeds_too`, seed 44 | A block left 0.3 s after the first link was back, through two first hops. Before any was seen to relay, the others timed out and took second copies. A block signed with no neighbour also stated the pace of links without loss. | While all its links are under 4 s old, a producer trusts each first hop until its limit. With no neighbour it states the pace at 30 % loss. | The producer sent 3.05 times the blocks. The pace and the rule on greed gave 2.92, and the trust 2.71. |
-| `the_block_after_fast_lines_have_fallen_is_on_time_on_other_seeds_too`, seed 60 | Relays that carried 200 Mbit/s cut 2,000 only to 900 or 1,200, since their peak was from before the fall. They went on losing two thirds. | One sample of a fast uplink that meets a queue, and loses over a third beyond its idle loss, cuts to what was carried. | The mean p99 of 24 seeds: 1,301 → 1,261 ms. The worst fell from 1,554 to under 1,400. |
+| `the_block_after_fast_lines_have_fallen_is_on_time_on_other_seeds_too`, seed 60 | Relays that carried 200 Mbit/s cut 2,000 only to 900 or 1,200, since their peak was from before the fall. They went on losing two thirds. | One sample of a fast uplink that meets a queue, and loses over a third beyond its idle loss, cuts to what was carried. | The mean p99 of 24 seeds: 1,301 → 1,266 ms. Seed 60 fell from 1,554 to 1,348, and the worst of 120 takes 1,443. |
 | `no_cover_keeps_a_withholder_in_the_trees_for_long`, which still failed with [35 generations](#tests-that-were-changed) | Parents that keep back half were late with only about a fifth of what they were seen to handle. Parity completed the block before most requests had timed out, and those counted for nothing. | In a short, fast block, an overdue generation that parity has replaced counts as late. | The median p99 of blocks 31 to 40, on four seeds each of two covers: 312 → 257 ms. Seven runs gained, and one went from 322 to 476. |
+
+After the heal nodes receive 1.54 blocks for 1.48, as in 0.5.0, and beyond the ocean 1.379 for 1.373. With outages of 150 ms at 1 Gbit/s, the quicker cut made none of eight seeds later.
 
 ### What failed
 
