@@ -17,4 +17,4 @@
 
 Letting 256 generations go without giving way, in place of 8, left that test's p99 at 1,783 ms, and at 2,055 on the next seed (simulated).
 In both runs the late block waited 1.0 and 1.4 s for its turn, behind its producer's backlog. So that test now shows [K7](k07-backlog-after-a-pause-is-late.md), and none shows the giving way alone.
-[Partitions of crowded machines](late-on-busy-machines.md) seem to show the case, with waits of up to 10 s.
+[Partitions of crowded machines](late-on-busy-machines.md) seemed to show the case, with waits of up to 10 s. There the block had reached other nodes before, so it was owed under `catch-up`, and the checker now says so.
