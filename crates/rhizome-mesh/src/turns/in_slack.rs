@@ -65,13 +65,14 @@ impl InSlack {
             windows = PerSlot::default();
         }
         let missed_wait = self.slack.review(now, newest_passing.is_some() || is_any_sought);
-        let is_slow = around.strain.is_slow() && !is_any_sought;
+        let is_slow = around.strain.is_slow();
         Turn {
-            focus: is_slow.then(|| self.focus.review(now, transfers)).flatten(),
+            focus: (is_slow && !is_any_sought).then(|| self.focus.review(now, transfers)).flatten(),
             windows,
             is_live_first: passing
                 .any(|transfer| transfer.block().lacking() > 0 && !transfer.block().is_own()),
             missed_wait,
+            // A slow node gains nothing by dropping a late block. See `journal/slack.md`.
             lost_wait_before: newest_passing
                 .max(is_any_sought.then_some(now))
                 .filter(|_| missed_wait && !is_slow),

@@ -133,6 +133,16 @@ fn a_slow_node_keeps_to_its_block_when_a_newer_one_comes_but_not_while_none_of_i
 }
 
 #[test]
+fn nor_does_it_drop_a_late_block_for_a_sought_one() {
+    let mut node = Node::new();
+    node.multicast.around.strain.review(at(5000), 100.0, [5; 11].into_iter());
+    let late = node.open(1, Some(5000));
+    let Multicast { transfers, around, .. } = &node.multicast;
+    let turn = node.turns.review(at(6600), (&node.table, transfers), around, true);
+    assert!(turn.focus.is_none() && !turn.holds_back(at(6600), transfers.find(late).unwrap()));
+}
+
+#[test]
 fn any_other_node_takes_all_live_blocks_at_once() {
     let mut node = Node::new();
     node.open(1, Some(5000));
