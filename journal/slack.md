@@ -16,7 +16,7 @@ Among 2,965 real nodes, untouched nodes went from 1,370 to 2,010 ms when a sixth
 | A sender's window holds two least round trips and 120 ms at its measured rate. | The mesh's `turns/in_slack.rs` |
 | After a block has taken over 1 s, pulls stop 300 ms before the next. | The same |
 | A block that is sought by hash has a deadline. Its holders do not keep it back, and its windows begin wide. | Both |
-| A late block that lacks more than its tail gives way to a newer or a sought one. Only a node's own search makes its missed block urgent. | `turns/mod.rs` |
+| A late block that lacks more than its tail gives way to a newer or a sought one, unless the node is [slow](slow-machines.md). Only a node's own search makes its missed block urgent. | `turns/mod.rs` |
 
 None of it asks whether the node is starved. When the switch goes on, `turns/by_starvation.rs` and `CATCH_UP_HEADROOM` go, and `Turn` loses `ends_wait` and `expiring_go_on`.
 With the switch off, two scenarios with starved nodes that return gave the same hashes as before.
@@ -34,7 +34,7 @@ All are simulated, with 8 MiB blocks, 30 % loss and three relays on two cores. A
 | | 102 | 2.63 | **1.46** | 135 of 926 | 8 | 20 | 26 |
 | A sixth of 61 die | 101 | 1.62 | 1.62 | 5 of 414 | 5 | | |
 
-Those runs had no exception for blocks that are sought by hash. One came a second late from a holder of a fast chain, so we added the exceptions. **With them, as the code is now, the runs with all faults miss 1.5 s:**
+Those runs had no exception for blocks that are sought by hash. One came a second late from a holder of a fast chain, so we added the exceptions. With them the runs with all faults missed 1.5 s:
 
 | | Seed | p99, s | Late |
 |---|--:|--:|--:|
@@ -56,12 +56,31 @@ In the trial that came first, each part was played by itself at the returning no
 
 That trial gave ME3's node 11 and 22 gaps on two seeds of four. With [blocks kept by time](retention-by-time.md) it gets every block on all four. A node on 200 Mbit/s still gets its newest 64 within 60 s, and [NE2](bugs/ne2-expiring-blocks-make-live-ones-late.md)'s expected failure passes.
 
+## With strain
+
+The runs above were before the compact format, and before the rules for [slow machines and silent parents](slow-machines.md). These have both, AVX2's costs, and five seeds that no trial had used.
+
+| `scenarios/crowded/`, seeds 201 to 205 | p99, s | Late | Slowest catch-up, s |
+|---|---|--:|--:|
+| `heal.toml` | 1.25, 1.27, 1.31, 1.34, 1.28 | 6 of 4,255 | 25 |
+| `deaths.toml` | 1.29, 1.29, 1.39, 1.37, 1.34 | 0 of 2,070 | |
+| `storm.toml` | 1.49, 1.32, 1.33, 1.43, 1.45 | 18 of 4,670 | 25 |
+| That with the switch off, on three of the seeds | 2.62, 2.43, 2.53 | 347 of 2,798 | 17 |
+| With the two cures below, on the three worst | 1.37, 1.36, 1.42 | 5 of 2,797 | 25 |
+
+**The checker's `on-time` holds in all fifteen.** It used to give 12 to 14 s. A block that the partition left unconfirmed was put again after the heal, and that call started the clock at the nodes that had been cut off.
+The promise counts from the publish, and owes those nodes the block under `catch-up`. So a repeated call now starts no clock at a node that was away while the block reached another relay. If no relay has had it, the repeat still counts.
+
+Two faults showed in fetches by hash.
+
+- **A sought block's window grew without end.** A sender's rate is kept while old blocks wait, and they wait for a sought one, whose pieces added to it. Requests then timed out at a slow holder, and took a detour.
+- **A slow node gained nothing by dropping a late block for a sought one.** In [CP6](bugs/cp6-by-hash-waits-behind-catch-up.md)'s case that took 2.3 s on average over 24 seeds, and broke `by-hash` once. With the switch off it took 2.1 s.
+  Such a node now keeps to its late block. On 24 further seeds the mean is 2.0 s with the switch and without, the worst 2.8 and 2.9 s, and none broke. Not letting the sought block wait for a live one gained as much, and was left out since `on-time` ranks higher.
+
 ## What is left
 
-- **Deaths are not helped.** No old block moves then. A dead parent is excused as a slow one, and the trial's cure for that made real processes 50 to 190 ms slower at the median.
-- **The checker still breaks `on-time` in these runs, and by more:** 14 and 15 s, for 7 and 8. The trial traced that to a block that the partition left unconfirmed, and that was put again after the heal. It moves as an old block.
-- **A fetch by hash is slower at a starved node that catches up.** In [CP6](bugs/cp6-by-hash-waits-behind-catch-up.md)'s case, ten runs took 2.1 to 3.0 s with the switch off, and 1.9 to 4.7 s with it on, of which five broke `by-hash`. Without the rule that a late block gives way, four runs of four held, which had all broken with it.
-  Wider or narrower windows, and letting no missed block go beside a sought one, did not help. That must be cured before the switch goes on.
-- Two more tests fail with the switch on. `many_blocks_from_a_slow_holder_*` has three blocks take a detour, and in `nodes_that_share_their_cores_recover_from_a_partition` a block took 1,540 ms before the exceptions. Only about 95 tests were played with it.
+- `storm.toml` breaks `neighbours` on three seeds of five, and with the switch off on two of those three. A whole side lacks the block that the cut caught, and takes a [thirteenth peer](bugs/k09-more-than-twelve-peers.md) for it after the heal.
+- A [producer's backlog](slow-machines.md#what-each-gains) is still late on crowded machines.
 - The sender's quarter and the fetcher's are counted apart, and need not coincide.
-- This build has not run on real processes.
+- Only about 140 of the lab's tests were played with the switch on. [NE2](bugs/ne2-expiring-blocks-make-live-ones-late.md)'s expected failure then passes, so it must lose its `should_panic`.
+- The runs with faults have not been repeated on real machines with these rules.
