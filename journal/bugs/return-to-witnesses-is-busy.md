@@ -15,10 +15,10 @@ The witnesses were in office within 3 s, but each `PUT` got 503 `busy` for much 
 With `retain_blocks = 4096`, which held all the blocks, the first 201 came within seconds.
 
 **Cause.** Nothing releases a block that is signed under the host's finality. After the return its producer guards each one that it still keeps, young ones below the window too, and signs nothing that would push one out.
-The new witnesses confirm only higher heights. So it gives each up with a warning, at 90 to 170 a second. What bounds that rate was not traced.
+In the longest run it abandoned all 5,291, nearly all because later blocks had filled the window. An abandoned block holds its producer back until it is set aside, which probably bounds the pace of 90 to 170 a second.
 
 **Fix.** None. Releasing a block with its 202 should do, since that answer promises no copy. The mark would have to outlast a restart, and leave the blocks from before the host's finality guarded.
 
 **Test.** None. `a_network_gets_witnesses_by_a_refounding_whether_or_not_it_has_had_some` has five blocks.
 
-**Still open.** Keep putting the block. `unconfirmed_blocks` in `/v1/status` counts down.
+**Still open.** Keep putting the block, which gets its 201 in the end.
