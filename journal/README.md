@@ -36,6 +36,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Marks in place of heights](height-marks.md) | current | |
 | [Cheap leaves: built, measured and not taken](cheap-leaves.md) | current | |
 | [What crowded machines waste](crowded-waste.md) | current | |
+| [What crowded machines spend, and which rules can change it](real-waste.md) | current | |
 | [Repair](repair.md) | partly superseded | [one rule for a timeout](timeouts.md), [asking for what is lacking](lacking.md), [twelve peers](twelve-peers.md) |
 | [Patience](patience.md) | history | [one rule for a timeout](timeouts.md) |
 | [Slow nodes](slow-nodes.md) | current | |

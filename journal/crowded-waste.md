@@ -1,5 +1,7 @@
 # What crowded machines waste
 
+> The three switches are now the defaults. [A later set of runs](real-waste.md) has their figures, and no worse tail than 0.5.0's.
+
 **On 24 real machines, the defaults take 0.92 of 0.5.0's p50, and with `format`, `thrift` and `quiet` 0.88. The aim is 0.75.** The switches save CPU and datagrams, but their tail is no better than the defaults'.
 Neither less parity nor calmer pulls turned the remaining waste into time.
 

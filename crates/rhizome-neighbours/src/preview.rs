@@ -31,9 +31,9 @@ pub struct Preview {
     /// `journal/filters-reordering-and-full-uplinks.md`.
     pub slack: bool,
 
-    /// A node works less often on a block that comes slowly, and joins runs into one send. On crowded machines that saves
-    /// about 5 % of a relay's CPU and of the time. It is off because it changes every run with large blocks. Turn it on
-    /// with the others. See `journal/real-waste.md`.
+    /// A node works less often on a block that comes slowly, expects it later, and sends no thin bursts while it waits
+    /// for a core. On crowded machines that saves 4 % of a relay's CPU and 3 % of the time. It is off because it changes
+    /// every run with large blocks. Turn it on with the others. See `journal/real-waste.md`.
     pub lean: bool,
 }
 
