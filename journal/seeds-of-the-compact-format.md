@@ -40,12 +40,13 @@ Seed 7 of the heal still takes 1,520 ms. Its stated pace is under twice too slow
 
 ## A thirteenth peer
 
-`no_scenario_file_breaks_a_promise` failed on two files, both by the waiver of [K9](bugs/k09-more-than-twelve-peers.md).
+`no_scenario_file_breaks_a_promise` failed on two files, and the regression suite on one run, all by the waiver of [K9](bugs/k09-more-than-twelve-peers.md).
 
 | File | Cause | Cure |
 |---|---|---|
 | `partitions-and-pauses.toml` | A whole side lacked the block when its partition healed. A node with twelve peers sought it by hash, and took a thirteenth that lacked it too. | A node that has had peers for a block goes beyond twelve only for a holder, unless its host waits. |
 | `hidden-producer.toml` | A polluter's peers had cut it off. It was stuck, and asked a full holder over a link that was 6 s old. | The promise excepts only faults. A node that has not been away or starved, and has seen no neighbour fail for a minute, asks for the waiver only over a link that is 15 s old. |
+| `target-100`, seed 31 | A polluter sought by hash a block that it had seen live. That counted as having had no peers, so it claimed the waiver from all its neighbours at once. | Such a search takes the usual steps, unless the host waits. |
 
 The second costs an honest node up to 15 s, if all its peers have left in good order and all its new neighbours are full.
 
@@ -67,3 +68,18 @@ Only nodes that run our code are held back, which the lab's polluters do. `no_ho
 - **`it_fetches_by_hash_in_time_on_other_seeds_too`** expects [CP6](bugs/cp6-by-hash-waits-behind-catch-up.md), which seeds 1 to 16 no longer show. It searches 100.
 - **`nor_does_a_spammer`** has no thirteenth peer on its seed, and **`a_stalled_block_has_twelve_peers_too`** found none in 34 runs. Both are plain tests, the second on the two draws that first showed K9.
   A further search would take a minute a run, and a scripted liar shows the bug at once.
+
+## The regression suite
+
+216 runs against the old baseline, before the last cure of K9 and two small changes. Over all cases nodes receive 1.277 blocks for 1.330, the p99 is 678 ms for 681, and the p50 522 for 521. These got worse, in ms. We did not trace them.
+
+| Case | p50 | p99 |
+|---|---|---|
+| `changing-loss` | **555 → 591** | 847 → 933 |
+| `hostile-producer` | **565 → 579** | 663 → 673 |
+| `poisoned-catch-up` | **561 → 575** | 671 → 679 |
+| `new-producer-every-block` | **578 → 590** | 706 → 691 |
+| `uneven-bandwidth` | 630 → 587 | 1,074 → 1,110 |
+| `hostile-around-producer` | | 847 → 865 |
+
+Bold rises exceed the comparison's limit. Bursty loss is unchanged, at a p99 of 1,005.

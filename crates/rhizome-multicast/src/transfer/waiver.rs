@@ -60,9 +60,10 @@ impl<B: Backend> Transfer<B> {
         block.lacking() > 0 && !block.is_own() && (self.is_new() || self.is_stuck(now))
     }
 
-    /// Whether this node has had no peers for the block, and was away or wants the block by hash.
+    /// Whether this node has had no earlier attempt at the block, and was away or has a host that waits. A node's own
+    /// search for a block that it saw live is no such case, since this attempt has had its peers.
     fn is_new(&self) -> bool {
-        !self.is_resumed && (self.assembly.born().is_none() || self.is_sought)
+        !self.is_resumed && (self.assembly.born().is_none() || self.is_pressing)
     }
 
     /// Whether the block has stopped for want of peers.
@@ -161,6 +162,19 @@ mod tests {
         let (transfer, around) = full_with_no_fault(false);
         assert!(!is_recovering(&transfer, at(14_900), &around));
         assert!(is_recovering(&transfer, at(15_100), &around));
+    }
+
+    #[test]
+    fn a_search_for_a_block_that_was_seen_live_skips_no_step_unless_the_host_waits() {
+        let is_recovering = |is_pressing| {
+            let id = BlockId { height: Height(1), attempt: 1 };
+            let block = Assembly::new(after(0), id, header(1, 100_000), PRODUCER);
+            let (mut transfer, around) = (Transfer::new(block), neighbourhood(ME, &[10; 3]));
+            transfer.go_live(after(0), after(0), true, &around);
+            transfer.seek(after(100), (SlotSet::from_iter([0]), Some(0)), is_pressing, &around);
+            is_recovering(&transfer, after(100), &around)
+        };
+        assert_eq!([false, true].map(is_recovering), [false, true]);
     }
 
     #[test]
