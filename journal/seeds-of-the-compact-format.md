@@ -83,3 +83,16 @@ Only nodes that run our code are held back, which the lab's polluters do. `no_ho
 | `hostile-around-producer` | | 847 → 865 |
 
 Bold rises exceed the comparison's limit. Bursty loss is unchanged, at a p99 of 1,005.
+
+## The new baseline
+
+At `89b1cb07`, none of the suite's 216 simulated runs newly breaks a promise. Together they receive 1.277 blocks for 1.330, at a p50 of 522 ms for 521 and a p99 of 679 for 681. Four cases are slower:
+
+| | p50, ms | p99, ms | Blocks received |
+|---|---|---|---|
+| `changing-loss` | 555 → 591 | 847 → 933 | 1.287 → 1.239 |
+| `hostile-producer` | 565 → 579 | 663 → 673 | 2.427 → 2.366 |
+| `poisoned-catch-up` | 561 → 575 | 671 → 680 | 1.271 → 1.221 |
+| `new-producer-every-block` | 578 → 590 | 706 → 691 | 1.254 → 1.205 |
+
+We recorded it all the same. These nodes have CPU to spare and are far within the promise, while [crowded machines](real-waste.md) are not, and there the same changes take a quarter off the p99. `changing-loss` is not traced.
