@@ -13,6 +13,7 @@ The processors had IFMA, and nodes ran with `RHIZOME_KERNEL=avx2` except against
 3. Which rule, changed by itself, turns into time?
 4. What do [hashed leaves](cheap-leaves.md) gain, and [shedding load](slow-machines.md) beside machines that lose half of their time?
 5. What does all of it gain against 0.5.0?
+6. Does `slack` lengthen the tail when no fault strikes?
 
 ## Against 0.5.0
 
@@ -25,7 +26,15 @@ Three runs of 12 blocks each, in turns. The build is `09588eec`, with frame poin
 | `lean` and `slack` | 1,000, 1,040, 1,033 | 1,607, 1,812, 1,474 | 2,681, 2,124, 1,797 | 303, 312, 304 | 20,161 | 14, 15, 16 |
 
 **All nine runs broke `on-time` and `recovers`.** In the two that we looked into, the slowest deliveries were on a machine whose host took 58 %.
-**The two switches together were no better than the defaults, and their tail was worse.** `lean` alone is a gain, as below, so suspect `slack` or the host. That needs an answer before `slack` goes on.
+**The two switches together were no better than the defaults, and their tail was worse.** `lean` alone is a gain, as below, so we played `slack` by itself on quicker machines, at `60b1f07d`:
+
+| Four runs each, in turns | p50, ms | p99, ms | The host took, % |
+|---|---|---|---|
+| `lean` | 818, 774, 781, 796 | 1,151, 999, 1,361, 1,044 | 8, 5, 6, 6 |
+| `lean` and `slack` | 823, 799, 817, 808 | 2,000, 1,308, 1,207, 1,096 | 10, 6, 7, 7 |
+
+**With no fault, `slack` costs about 3 % at the p50, and its tail is no better.** Two runs of each broke `on-time`. An earlier build of it [helped beside hogs](slow-machines.md), and lacked the rule on silent parents.
+Which of its rules costs the time is not traced. That needs an answer before it goes on.
 
 The defaults' median run had a limit of 619 ms: the tunnel's 5.6 µs for each of a machine's least datagrams, and 144 ms to the farthest region.
 

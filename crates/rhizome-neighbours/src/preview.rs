@@ -29,6 +29,8 @@ pub struct Preview {
     /// a path remembers its policer. That took reordered traffic from 2.2 to 1.2 times the blocks, and changes every
     /// run's probes. When it goes on, delete congestion control's `brake.rs`. See
     /// `journal/filters-reordering-and-full-uplinks.md`.
+    ///
+    /// With no fault it costs crowded machines about 3 % of the time, which is not traced. See `journal/real-waste.md`.
     pub slack: bool,
 
     /// A node works less often on a block that comes slowly, expects it later, and sends no thin bursts while it waits
