@@ -1,12 +1,24 @@
 # Hundreds of blocks a second
 
-**`PUT`s overlap and keep their order, their syncs are shared, and the work for a block no longer walks the blocks that are kept.** The aim of 600 confirmed blocks a second is not shown.
-Every real figure here is from four cores that other work kept busy, and of which the host at times took 40 %. So the counts and the CPU times say more than the rates.
+**`PUT`s overlap and keep their order, their syncs are shared, and the work for a block no longer walks the blocks that are kept.** With `slack`, five producers reach about 1,200 confirmed blocks a second. One reaches about 510, and misses the aim of 600.
+Except for [the quiet runs](#on-a-quiet-machine), every real figure here is from four cores that other work kept busy, and of which the host at times took 40 %. So the counts and the CPU times say more than the rates.
 
 ## The problem
 
 A client that did not wait for each delivery lost heights, since a block that got `busy` was overtaken by the next. A signing took two syncs in a row on the writer's one thread. A delivery made three threads.
 And since blocks are [kept by time](retention-by-time.md), a fast chain had more refusals on busy cores, and a witness needed 8.6 s to return to office.
+
+## On a quiet machine
+
+Real, 32 cores, release builds, the same client with `PUT`s that overlap, three runs of 5 s each in turns. We kept only the rates, and not the count of lost heights.
+
+| Blocks a second | One producer | Five, with a window of 40 |
+|---|---|---|
+| 0.5.0 | 363, 376, 371 | |
+| `60b1f07d` | 334, 324, 364 | |
+| With `slack` | 500, 508, 517 | 1,149, 1,295, 1,166 |
+
+**So with cores to spare the default is no faster than 0.5.0, and a little slower.** It waits for the two stalls that only `slack` cures.
 
 ## Results
 

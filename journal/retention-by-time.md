@@ -82,3 +82,8 @@ Many tests tell a story of a few seconds about what lies beyond the watermark. W
 | The checker's `silent_gap` | A window of later deliveries demands a gap only for a block that is older than `retain_seconds`. At the target load that is no change. |
 
 `control_plane/young_blocks.rs` has the new tests, with one more each in `terms.rs` and `witnessed.rs`.
+
+## A hole between the inventory and the backlists
+
+Seed 7 of the histories with a fast chain found a node that returned empty and never fetched 52 young blocks, although it was ready and its pins held them.
+Its position had passed over those heights. Of such heights in an inventory it asked for two windows at most, and backlists serve only what lies below the inventory. Now it asks for all that lie in its tail.
