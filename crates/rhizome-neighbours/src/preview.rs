@@ -43,13 +43,11 @@ impl Preview {
     const VARIABLE: &str = "RHIZOME_PREVIEW";
 
     /// Every switch off.
-    pub const NONE: Preview = Preview::every(false);
+    pub const NONE: Preview = Preview { slack: false, lean: false };
     /// Every switch on.
-    pub const ALL: Preview = Preview::every(true);
-
-    const fn every(on: bool) -> Preview {
-        Preview { slack: on, lean: on }
-    }
+    pub const ALL: Preview = Preview { slack: true, lean: true };
+    /// The switches where the environment names none.
+    const USUAL: Preview = Preview { slack: true, lean: true };
 
     /// The switches that the environment names.
     pub fn from_environment() -> Result<Preview, UnknownSwitch> {
@@ -59,19 +57,19 @@ impl Preview {
 
 /// `RHIZOME_PREVIEW` has a word that is no switch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{} has `{}`, and takes slack, lean or all", Preview::VARIABLE, .0)]
+#[error("{} has `{}`, and takes no-slack, no-lean or all", Preview::VARIABLE, .0)]
 pub struct UnknownSwitch(String);
 
 impl std::str::FromStr for Preview {
     type Err = UnknownSwitch;
 
     fn from_str(names: &str) -> Result<Preview, UnknownSwitch> {
-        let mut preview = Preview::NONE;
+        let mut preview = Preview::USUAL;
         for name in names.split(',').map(str::trim).filter(|name| !name.is_empty()) {
             match name {
                 "all" => preview = Preview::ALL,
-                "slack" => preview.slack = true,
-                "lean" => preview.lean = true,
+                "no-slack" => preview.slack = false,
+                "no-lean" => preview.lean = false,
                 _ => return Err(UnknownSwitch(name.to_owned())),
             }
         }
@@ -83,7 +81,7 @@ impl Default for Preview {
     /// What the environment names. The command refuses to start if that is malformed.
     fn default() -> Preview {
         static NAMED: LazyLock<Preview> =
-            LazyLock::new(|| Preview::from_environment().unwrap_or(Preview::NONE));
+            LazyLock::new(|| Preview::from_environment().unwrap_or(Preview::USUAL));
         *NAMED
     }
 }
@@ -94,10 +92,9 @@ mod tests {
 
     #[test]
     fn names_turn_their_switches_on_and_a_misspelt_one_is_refused() {
-        assert_eq!("".parse(), Ok(Preview::NONE));
+        assert_eq!("".parse(), Ok(Preview::USUAL));
         assert_eq!("all".parse(), Ok(Preview::ALL));
-        assert_eq!("slack".parse(), Ok(Preview { slack: true, ..Preview::NONE }));
-        assert_eq!("lean, slack".parse(), Ok(Preview::ALL));
+        assert_eq!("no-slack".parse(), Ok(Preview { slack: false, ..Preview::USUAL }));
         assert_eq!("slak".parse::<Preview>(), Err(UnknownSwitch("slak".into())));
     }
 }
