@@ -15,7 +15,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use rhizome_link::{Budget, Time};
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::config::Config;
 use rhizome_multicast::neighbours::Neighbours;
 use rhizome_multicast::slot::{Sender, Slot, Slots};
 use rhizome_multicast::time::{REPEAT_EVERY, SAVE_EVERY};
@@ -25,6 +24,7 @@ use rhizome_wire::names::Height;
 use rhizome_wire::spans::{self, Span};
 use rhizome_wire::wire::{Bulletin, BulletinRequest, Frame};
 
+use crate::config::Config;
 use crate::search::Forged;
 use crate::table::Position;
 
@@ -303,10 +303,10 @@ mod tests {
     use std::sync::Arc;
 
     use rhizome_link::PeerId;
-    use rhizome_multicast::fixtures::{ME, at, config, identity, neighbourhood, peer};
     use rhizome_overlay::{Keepers, Member, Schedule};
 
     use super::*;
+    use crate::fixtures::{ME, at, config, identity, neighbourhood, peer};
     use crate::table::Table;
     use crate::{Recovered, Ristretto};
 

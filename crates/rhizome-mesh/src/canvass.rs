@@ -17,11 +17,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
-use rhizome_multicast::config::READY_WINDOW;
 use rhizome_multicast::time::STALE_AFTER;
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::wire::{Canvass, Post, Tallies, Tally};
 
+use crate::config::READY_WINDOW;
 use crate::polls::{MAX_HOPS, Polls, Turn};
 use crate::survey::pause_after;
 

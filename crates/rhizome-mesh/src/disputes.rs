@@ -15,8 +15,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use rhizome_link::{Budget, Time};
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::conflicts::{Conflict, ConflictName, Conflicts};
-use rhizome_multicast::event::{Event, Recovered};
 use rhizome_multicast::neighbours::Neighbours;
 use rhizome_multicast::slot::{Slot, Slots};
 use rhizome_multicast::uplink::Uplink;
@@ -25,6 +23,8 @@ use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockName, Height};
 use rhizome_wire::wire::Frame;
 
+use crate::conflicts::{Conflict, ConflictName, Conflicts};
+use crate::event::{Event, Recovered};
 use crate::table::Table;
 
 /// The most pruned blocks whose headers are remembered.

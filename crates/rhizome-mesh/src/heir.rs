@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rhizome_link::Time;
-use rhizome_multicast::event::{Block, Event};
+use rhizome_multicast::block::Block;
 use rhizome_multicast::time::FIRST_BACKOFF;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockName, Height};
 
 use crate::epochs::Epochs;
+use crate::event::Event;
 use crate::gate::Gate;
 use crate::table::Table;
 

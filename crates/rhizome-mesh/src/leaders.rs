@@ -10,10 +10,11 @@ use std::collections::BTreeMap;
 
 use bytes::{BufMut, Bytes};
 use rhizome_link::PeerId;
-use rhizome_multicast::report::{LeadersError, MAX_LEADERS};
 use rhizome_overlay::{PublicKey, Roster, Schedule};
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::Height;
+
+use crate::report::{LeadersError, MAX_LEADERS};
 
 /// How many named heights are searched for the coming leaders. One leader may have many heights in a row.
 const LOOK_AHEAD: usize = 256;

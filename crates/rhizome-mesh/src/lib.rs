@@ -22,8 +22,13 @@
 
 // Plain data.
 mod backlists;
+mod config;
+mod conflicts;
+mod event;
+mod evidence;
 mod judge;
 mod leaders;
+mod report;
 
 // The table of blocks, and what the neighbours and other members say that they hold.
 mod inventories;
@@ -56,28 +61,30 @@ mod search;
 // Dispatch.
 mod mesh;
 
+#[cfg(any(test, feature = "fixtures"))]
+#[allow(clippy::unwrap_used, reason = "only tests call it")]
+pub mod fixtures;
+
+pub use config::{Config, ConfigError, default_retain_seconds};
+pub use conflicts::{Conflict, Conflicts, EVIDENCE_PER_PRODUCER};
 pub use epochs::{Epoch, saved_epoch};
+pub use event::{Beginning, Event, Fetched, MAX_EPOCH_LEN, Message, NoBlock, Origin, Recovered};
+pub use evidence::{Equivocation, EvidenceError};
 pub use judge::{Admission, Judge};
 pub use mesh::Mesh;
 pub use produce::{MAX_BEGUN, StreamId};
+pub use report::{EpochStatus, LeadersError, MAX_LEADERS, NotReady, PublishError, Status};
 pub use rhizome_codec::{Format, Kernel, KernelCeiling, prepare_parity};
 pub use rhizome_link::{Offer, PeerId, Time};
 pub use rhizome_multicast::allowance::Allowance;
 pub use rhizome_multicast::backend;
 pub use rhizome_multicast::backend::{Backend, Ristretto};
-pub use rhizome_multicast::config::{Config, ConfigError, Tuning, default_retain_seconds};
-pub use rhizome_multicast::conflicts::{Conflict, Conflicts, EVIDENCE_PER_PRODUCER};
-pub use rhizome_multicast::event::{
-    Beginning, Block, CutOff, Event, Fetched, MAX_EPOCH_LEN, Message, NoBlock, Origin, Rates,
-    Recovered,
-};
-pub use rhizome_multicast::evidence::{Equivocation, EvidenceError};
+pub use rhizome_multicast::block::Block;
 pub use rhizome_multicast::job::{Done, Job, Unsigned, Work};
 pub use rhizome_multicast::messages::votes;
 pub use rhizome_multicast::preview::Preview;
-pub use rhizome_multicast::report::{
-    Counters, EpochStatus, LeadersError, MAX_LEADERS, NotReady, PeerStatus, PublishError, Status,
-};
+pub use rhizome_multicast::report::{Counters, CutOff, PeerStatus, Rates};
+pub use rhizome_multicast::settings::Tuning;
 pub use rhizome_multicast::time;
 #[doc(hidden)]
 pub use rhizome_multicast::trees::Size;

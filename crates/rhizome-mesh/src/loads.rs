@@ -124,9 +124,9 @@ fn take(budget: &mut Budget, now: Time, parts: u32) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use rhizome_multicast::fixtures::{at, peer};
 
     use super::*;
+    use crate::fixtures::{at, peer};
 
     /// How many of a hundred blocks the disk is asked for at once. It answers if it `is_quick`.
     fn begun(loads: &mut Loads, asker: Sender, is_quick: bool) -> usize {

@@ -72,9 +72,9 @@ impl Omissions {
 
 #[cfg(test)]
 mod tests {
-    use rhizome_multicast::fixtures::at;
 
     use super::*;
+    use crate::fixtures::at;
 
     /// What is sought at a time, if the pins offer the heights up to `offered` of 1 to 5.
     fn sought(omissions: &mut Omissions, ms: u64, offered: u64) -> Vec<u64> {

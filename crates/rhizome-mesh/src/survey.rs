@@ -15,12 +15,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rhizome_link::{Budget, PeerId, Time};
-use rhizome_multicast::config::SPREADING_BLOCKS;
 use rhizome_multicast::neighbours::QUESTIONS;
 use rhizome_multicast::time::LEAST_PAUSE;
 use rhizome_wire::names::{BlockName, Height};
 use rhizome_wire::spans::{Span, Spans};
 use rhizome_wire::wire::{Name, Names, NamesRequest, Post};
+
+use crate::config::SPREADING_BLOCKS;
 
 /// After a round of requests the next waits this long for each that was sent, and at least [`LEAST_PAUSE`].
 const PAUSE_PER_REQUEST: Duration = Duration::from_millis(6);
@@ -285,10 +286,10 @@ pub(crate) fn pause_after(requests: usize) -> Duration {
 mod tests {
     use rand::rngs::SmallRng;
     use rand::{RngExt, SeedableRng};
-    use rhizome_multicast::fixtures::{at, peer};
     use rhizome_wire::wire::{Frame, MAX_DIRECT_FRAME, Phase};
 
     use super::*;
+    use crate::fixtures::{at, peer};
 
     fn name(height: u64, previous: u64) -> Name {
         let (hash, is_held) = ([height as u8; 32].into(), height.is_multiple_of(2));

@@ -16,10 +16,10 @@ use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Frame, PieceHead, Tag};
 
 use crate::backend::{Backend, Undecodable, Verdict};
-use crate::event::CutOff;
 use crate::job::{BlockId, Opened, Origin, Restored, Task};
 use crate::neighbourhood::Neighbourhood;
 use crate::output::{Output, Report};
+use crate::report::CutOff;
 use crate::score::Observation;
 use crate::slot::{Sender, Slot, SlotSet};
 use crate::transfer::{Assembly, Transfer};

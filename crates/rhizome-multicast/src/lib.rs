@@ -16,13 +16,11 @@
 use rhizome_congestion as congestion;
 pub use rhizome_congestion::slot;
 pub use rhizome_neighbours::trees;
-pub use rhizome_neighbours::{config, neighbourhood, neighbours, preview, score, time};
+pub use rhizome_neighbours::{neighbourhood, neighbours, preview, score, settings, time};
 
 // Plain data.
 pub mod backend;
-pub mod conflicts;
-pub mod event;
-pub mod evidence;
+pub mod block;
 pub mod report;
 pub mod slack;
 mod tick;

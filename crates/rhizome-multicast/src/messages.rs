@@ -24,10 +24,9 @@ use rhizome_link::{
 use rhizome_overlay::{PublicKey, Standing};
 use rhizome_wire::wire::Frame;
 
-use crate::config::Config;
-use crate::event::ReplyPath;
 use crate::neighbourhood::Neighbourhood;
 use crate::neighbours::QUESTIONS;
+use crate::settings::Settings;
 use crate::uplink::Uplink;
 
 /// The longest direct datagram with a frame. A frame with one inside fits the smallest MTU.
@@ -99,6 +98,20 @@ impl<const N: usize> Tickets<N> {
         let at = self.0.iter().rposition(|&ticket| ticket == reply.number);
         at.and_then(|at| self.0.remove(at)).is_some()
     }
+}
+
+/// The way back to the sender of a message.
+#[derive(Clone, Copy, Debug)]
+pub enum ReplyPath {
+    Link,
+    Direct {
+        route: rhizome_link::Route,
+        ticket: u64,
+        /// The length of the request's frame, which the reply's may not exceed.
+        room: usize,
+    },
+    /// The message is itself the reply to a direct request.
+    None,
 }
 
 /// A message, a question or an answer that has come in a direct datagram, within its sender's ration.
@@ -248,7 +261,7 @@ impl Messages {
         now: Time,
         (to, addresses): (PeerId, Addresses),
         frame: &Frame<'_>,
-        config: &Config,
+        config: &Settings,
         around: &Neighbourhood,
         uplink: &mut Uplink,
     ) {
@@ -301,7 +314,7 @@ impl Messages {
         &mut self,
         to: PeerId,
         frame: &Frame<'_>,
-        config: &Config,
+        config: &Settings,
         around: &Neighbourhood,
         uplink: &mut Uplink,
     ) {
@@ -323,7 +336,7 @@ impl Messages {
         now: Time,
         (peer, path): (PeerId, ReplyPath),
         frame: &Frame<'_>,
-        config: &Config,
+        config: &Settings,
         around: &Neighbourhood,
         uplink: &mut Uplink,
     ) {
@@ -355,7 +368,7 @@ impl Messages {
         &mut self,
         now: Time,
         (source, head, datagram): (impl Into<Route>, DirectHead, &[u8]),
-        config: &Config,
+        config: &Settings,
         around: &Neighbourhood,
         uplink: &mut Uplink,
     ) -> Option<Direct> {
@@ -393,7 +406,7 @@ impl Messages {
         &mut self,
         now: Time,
         (route, head, datagram): (Route, DirectHead, &[u8]),
-        config: &Config,
+        config: &Settings,
         around: &Neighbourhood,
     ) -> Result<Direct, Dropped> {
         let (id, bytes) = self.open(head, datagram, config, around)?;
@@ -434,7 +447,7 @@ impl Messages {
         now: Time,
         (from, datagram): (PeerId, &[u8]),
         locate: impl FnOnce(PeerId) -> Addresses,
-        config: &Config,
+        config: &Settings,
         around: &Neighbourhood,
     ) -> Option<Direct> {
         let (roster, head) = (&config.roster, DirectHead::parse(datagram)?);
@@ -484,7 +497,7 @@ impl Messages {
         &mut self,
         head: DirectHead,
         datagram: &[u8],
-        config: &Config,
+        config: &Settings,
         around: &Neighbourhood,
     ) -> Result<(PeerId, Vec<u8>), Dropped> {
         let sender = config.roster.find(&PublicKey(head.from)).ok_or(Dropped::Stranger)?;
@@ -503,13 +516,13 @@ impl Messages {
     }
 
     /// A request that goes straight to the member.
-    fn request(&mut self, to: PeerId, frame: &Frame<'_>, config: &Config) -> Option<Vec<u8>> {
+    fn request(&mut self, to: PeerId, frame: &Frame<'_>, config: &Settings) -> Option<Vec<u8>> {
         let request = self.seal(to, &frame.to_vec(), config)?;
         self.correspondents.get_mut(&to)?.asked.push(&request);
         Some(request)
     }
 
-    fn seal(&mut self, to: PeerId, payload: &[u8], config: &Config) -> Option<Vec<u8>> {
+    fn seal(&mut self, to: PeerId, payload: &[u8], config: &Settings) -> Option<Vec<u8>> {
         self.number += 1;
         let (addressee, from) = (config.roster.member(to).key.0, config.identity.key().0);
         let head = DirectHead { is_reply: false, to: addressee, from, number: self.number };
@@ -517,8 +530,8 @@ impl Messages {
     }
 
     /// The key is derived once for each member, so forged datagrams cost no curve arithmetic beyond that.
-    fn key(&mut self, peer: PeerId, config: &Config) -> Option<&DirectKey> {
-        let Config { identity, roster, .. } = config;
+    fn key(&mut self, peer: PeerId, config: &Settings) -> Option<&DirectKey> {
+        let Settings { identity, roster, .. } = config;
         let derive = || identity.direct_key(&roster.member(peer).key, &roster.network_id());
         self.correspondents.entry(peer).or_default().key.get_or_insert_with(derive).as_ref()
     }
@@ -653,7 +666,7 @@ mod tests {
     }
 
     /// The first two neighbours are hidden producers.
-    fn behind_a_sentry(me: PeerId) -> Config {
+    fn behind_a_sentry(me: PeerId) -> Settings {
         let public = config(me);
         let mut members =
             Vec::from_iter(public.roster.ids().map(|id| public.roster.member(id).clone()));
@@ -662,7 +675,7 @@ mod tests {
                 Member::producer(&identity(id), MemberAddress::default(), 1500).unwrap();
         }
         let roster = Roster::new("test", 1500, 16 << 20, Schedule::Any, members).unwrap();
-        Config { roster: roster.into(), ..public }
+        Settings { roster: roster.into(), ..public }
     }
 
     #[test]
@@ -727,7 +740,7 @@ mod tests {
     }
 
     /// What a node with four neighbours forwards of 1,000 copies of a request, now and a second later.
-    fn forwarded(config: &Config, (from, to): (PeerId, PeerId), request: &[u8]) -> [usize; 2] {
+    fn forwarded(config: &Settings, (from, to): (PeerId, PeerId), request: &[u8]) -> [usize; 2] {
         let (mut node, around) = (Messages::default(), neighbourhood(ME, &[20; 4]));
         let mut request = request.to_vec();
         request[1..33].copy_from_slice(&identity(to).key().0);

@@ -8,23 +8,23 @@ use std::time::Duration;
 use rand::rngs::{SmallRng, StdRng};
 use rand::{RngExt, SeedableRng};
 use rhizome_link::{Class, Offer, PeerId, QUIET, Route, Sending, Time, ip_overhead};
-use rhizome_overlay::Overlay;
+use rhizome_overlay::{Overlay, PublicKey};
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Advert, Frame, is_piece, may_wait, piece_wire_bytes};
 
 use crate::backend::Backend;
-use crate::config::{Config, ConfigError};
 use crate::congestion::{Congestion, PADDING_LEN};
-use crate::event::{Event, Recovered, ReplyPath};
 use crate::intake::{Fate, Intake, Listing};
 use crate::job::{BlockId, Task};
-use crate::messages::Messages;
 use crate::messages::votes::Votes;
+use crate::messages::{Messages, ReplyPath};
 use crate::neighbourhood::Neighbourhood;
-use crate::output::Output;
+use crate::output::{Output, Report};
+use crate::report::{CutOff, Rates};
 use crate::run_buffer;
 use crate::sampler::Sampler;
 use crate::score::Scores;
+use crate::settings::Settings;
 use crate::slack::Slack;
 use crate::slot::{Sender, Slot};
 use crate::tick::{self, Tick};
@@ -37,9 +37,17 @@ use crate::verify::Verifier;
 /// How soon adverts are answered while a block is on its way and some stripe has no parent.
 const URGENT_UPKEEP: Duration = Duration::from_millis(3);
 
+/// What a node remembers of its links when it starts.
+#[derive(Default)]
+pub struct Remembered<'a> {
+    pub neighbours: &'a [PublicKey],
+    pub cut_offs: &'a [CutOff],
+    pub rates: Rates,
+}
+
 /// A node's links, trees and blocks in memory. Its owner decides which blocks those are.
 pub struct Multicast<B: Backend> {
-    pub config: Config,
+    pub config: Settings,
     pub overlay: Overlay,
     pub around: Neighbourhood,
     pub transfers: Transfers<B>,
@@ -64,22 +72,23 @@ impl<B: Backend> Multicast<B> {
     /// `seed` must be fresh and secret.
     pub fn new(
         now: Time,
-        mut config: Config,
-        recovered: &Recovered,
+        (me, config): (PeerId, Settings),
+        remembered: Remembered<'_>,
         seed: [u8; 32],
-    ) -> Result<Self, ConfigError> {
-        let (me, roster, tuning) = (config.validate()?, &config.roster, config.tuning);
+    ) -> Self {
+        let (roster, tuning) = (&config.roster, config.tuning);
         let votes = Votes::new(now, &seed);
         let mut secret_rng = StdRng::from_seed(seed);
         let mut rng = SmallRng::from_rng(&mut secret_rng);
-        let congestion = Congestion::new(config.uplink_mbit, config.downlink_mbit, recovered.rates)
-            .with_slack(config.tuning.preview.slack);
+        let congestion =
+            Congestion::new(config.uplink_mbit, config.downlink_mbit, remembered.rates)
+                .with_slack(config.tuning.preview.slack);
         let uplink = congestion.uplink_rate();
         let known: Vec<_> =
-            recovered.neighbours.iter().filter_map(|key| roster.find(key)).collect();
+            remembered.neighbours.iter().filter_map(|key| roster.find(key)).collect();
         let seed = secret_rng.random();
         let offer = Offer { newest: tuning.newest_protocol, ..Offer::CURRENT };
-        let scores = Scores::new(recovered.cut_offs.iter().map(|cut_off| cut_off.key));
+        let scores = Scores::new(remembered.cut_offs.iter().map(|cut_off| cut_off.key));
         let around = Neighbourhood::new(me, roster.len(), tuning, scores, congestion);
         let mut overlay =
             Overlay::offering(offer, now, &config.identity, me, Arc::clone(roster), &known, seed)
@@ -91,7 +100,7 @@ impl<B: Backend> Multicast<B> {
         let mut out = Output::new(Uplink::new(uplink));
         out.timers.set(Timer::Upkeep, now + Timer::Upkeep.period().mul_f32(rng.random()));
 
-        Ok(Multicast {
+        Multicast {
             intake: Intake::new(Verifier::new(Arc::clone(roster), tuning.verify_batch, secret_rng)),
             config,
             overlay,
@@ -107,7 +116,7 @@ impl<B: Backend> Multicast<B> {
             served: None,
             sequel: None,
             busy_upkeep: None,
-        })
+        }
     }
 
     // ---- Time ----
@@ -182,7 +191,7 @@ impl<B: Backend> Multicast<B> {
         if self.around.neighbours.iter().any(|(_, neighbour)| neighbour.rates.is_held_back) {
             self.overlay.record_full_downlink(now);
         }
-        self.out.events.extend(self.around.congestion.poll_remember().map(Event::Rates));
+        self.out.reports.extend(self.around.congestion.poll_remember().map(Report::Rates));
         let (backlog, control) = (self.backlog(), self.out.counters.control_bytes);
         self.sampler.handle_upkeep(now, &self.around, &self.transfers, backlog, control);
     }

@@ -6,21 +6,22 @@ use bytes::Bytes;
 use rhizome_link::{PeerId, Time};
 
 use crate::backend::Backend;
-use crate::event::Event;
 use crate::job::{BlockId, Task};
-use crate::report::Counters;
+use crate::report::{Counters, Rates};
 use crate::score::Observation;
 use crate::time::{Timer, Timers};
 use crate::uplink::Uplink;
 
 /// News of an attempt, for whoever decides about heights.
 pub enum Report {
-    /// A source generation is decoded. The fields are those of [`Event::Chunk`].
+    /// A source generation is decoded, and the block is `lacking` so many more.
     Decoded { block: BlockId, offset: usize, bytes: Bytes, lacking: usize, live: bool },
     /// The producer has signed two manifests for one generation.
     SecondManifest(BlockId),
     /// The producer has signed what cannot be decoded, so the attempt should end.
     Hopeless(BlockId),
+    /// The rates to start from at the next start.
+    Rates(Rates),
 }
 
 pub struct Output<B: Backend> {
@@ -28,8 +29,6 @@ pub struct Output<B: Backend> {
     pub uplink: Uplink,
     /// Work for other threads, the most urgent first.
     pub tasks: VecDeque<Task<B>>,
-    /// Work for the disk.
-    pub events: VecDeque<Event>,
     /// What neighbours were seen to do, for their scores.
     pub observations: VecDeque<(PeerId, Observation)>,
     pub reports: VecDeque<Report>,
@@ -42,7 +41,6 @@ impl<B: Backend> Output<B> {
         Output {
             uplink,
             tasks: VecDeque::new(),
-            events: VecDeque::new(),
             observations: VecDeque::new(),
             reports: VecDeque::new(),
             timers: Timers::default(),

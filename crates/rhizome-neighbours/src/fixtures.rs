@@ -12,9 +12,9 @@ use rhizome_wire::header::Header;
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Advert, Advertised, STRIPES};
 
-use crate::config::{Config, Tuning};
 use crate::neighbourhood::Neighbourhood;
 use crate::score::Scores;
+use crate::settings::{Settings, Tuning};
 use rhizome_congestion::Congestion;
 
 /// The only producer, and the node under test unless a test says otherwise. Its neighbours' ids
@@ -30,24 +30,20 @@ pub fn identity(id: PeerId) -> Identity {
     Identity::from_secret([id.0 as u8; 32])
 }
 
-pub fn config(me: PeerId) -> Config {
+pub fn config(me: PeerId) -> Settings {
     config_among(me, 16)
 }
 
-pub fn config_among(me: PeerId, count: u8) -> Config {
+pub fn config_among(me: PeerId, count: u8) -> Settings {
     let address = |id: u32| SocketAddr::from(([127, 0, 0, 1], 7000 + id as u16));
     let mut members = vec![Member::producer(&identity(PRODUCER), address(0), 1500).unwrap()];
     members.extend((1..count.into()).map(|id| Member::relay(&identity(PeerId(id)), address(id))));
-    Config {
+    Settings {
         identity: identity(me),
         roster: Arc::new(Roster::new("test", 1500, 16 << 20, Schedule::Any, members).unwrap()),
         pins: Vec::new(),
         uplink_mbit: Some(300),
         downlink_mbit: Some(300),
-        retain_blocks: 8,
-        retain_seconds: None,
-        publish_quorum: Some(2),
-        publish_copies: 2,
         tuning: Tuning::default(),
     }
 }

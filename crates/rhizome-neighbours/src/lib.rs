@@ -11,7 +11,6 @@
 
 use rhizome_congestion::slot;
 
-pub mod config;
 #[cfg(any(test, feature = "fixtures"))]
 #[allow(clippy::unwrap_used, reason = "only tests call it")]
 pub mod fixtures;
@@ -20,6 +19,7 @@ pub mod neighbourhood;
 pub mod neighbours;
 pub mod preview;
 pub mod score;
+pub mod settings;
 mod socket_lag;
 pub mod status;
 mod strain;

@@ -11,9 +11,9 @@ use rhizome_overlay::{Role, Roster};
 use rhizome_trace::Recorder;
 use rhizome_wire::wire::piece_wire_bytes;
 
-use crate::config::Tuning;
 use crate::neighbours::Neighbours;
 use crate::score::Scores;
+use crate::settings::Tuning;
 use crate::slot::{PerSlot, Slot};
 use crate::socket_lag::SocketLag;
 use crate::status::{PeerStatus, in_mbit};

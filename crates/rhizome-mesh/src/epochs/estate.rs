@@ -7,13 +7,13 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use rhizome_multicast::config::EARLY_BLOCKS;
 use rhizome_overlay::{PublicKey, Votes};
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::{self, Span};
 
 use super::denials::Denials;
 use super::sources::Sources;
+use crate::config::EARLY_BLOCKS;
 use crate::survey::Sheet;
 use crate::table::Table;
 

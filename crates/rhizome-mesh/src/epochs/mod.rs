@@ -35,9 +35,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_link::{PeerId, Time};
-use rhizome_multicast::config::Config;
-use rhizome_multicast::event::{Origin, Recovered};
-use rhizome_multicast::report::EpochStatus;
 use rhizome_multicast::time::{LISTEN_FOR, SAVE_EVERY};
 use rhizome_overlay::{Finality, Genesis, PublicKey, Roster, Standing, WitnessSet};
 use rhizome_wire::names::{BlockHash, BlockName, Height};
@@ -55,8 +52,11 @@ pub use self::record::saved_epoch;
 use self::roll::Roll;
 use self::sources::{Candidate, Legacy, has_begun};
 use self::wishes::Wishes;
+use crate::config::Config;
+use crate::event::{Origin, Recovered};
 use crate::limits::Limits;
 use crate::polls::{Holdings, Office};
+use crate::report::EpochStatus;
 use crate::table::Table;
 
 /// New witnesses serve this long at least, or a chain whose stakes change all the time would confirm nothing.

@@ -97,10 +97,10 @@ fn take_span(rest: &mut &[u8]) -> Option<Span> {
 
 #[cfg(test)]
 mod tests {
-    use rhizome_multicast::fixtures::{ME, identity};
     use rhizome_overlay::{Genesis, WitnessSet};
 
     use super::*;
+    use crate::fixtures::{ME, identity};
 
     #[test]
     fn a_record_of_the_first_layout_opens_whole() {

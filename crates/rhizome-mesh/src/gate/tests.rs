@@ -8,11 +8,11 @@ use std::num::NonZeroU64;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use rhizome_multicast::fixtures::{ME, config, header, multicast, peer};
 use rhizome_multicast::uplink::Uplink;
 use rhizome_wire::wire::Frame;
 
 use super::*;
+use crate::fixtures::{ME, config, header, multicast, peer};
 use crate::inventories::Inventories;
 use crate::table::{Change, retention};
 use crate::{Event, Header, Identity, Member, Recovered, Ristretto, Roster, Schedule};
@@ -89,7 +89,7 @@ impl Node {
             gate: Gate::default(),
             table: Table::new(Time::ZERO, disk, config),
             inventories: Inventories::new(Time::ZERO, config),
-            multicast: multicast(rhizome_multicast::fixtures::config(ME), &[10]),
+            multicast: multicast(crate::fixtures::config(ME), &[10]),
             out: Output::new(Uplink::new(1)),
             now: Time::ZERO,
             events: Vec::new(),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::event::{Block, Event};
+use rhizome_multicast::block::Block;
 use rhizome_multicast::intake::Fate;
 use rhizome_multicast::job::BlockId;
 use rhizome_multicast::multicast::Multicast;
@@ -19,6 +19,7 @@ use rhizome_wire::wire::{Feedback, Frame, Mark, PieceHead};
 
 use super::Mesh;
 use crate::answers;
+use crate::event::Event;
 use crate::polls::Holdings;
 use crate::table::{self, Entry, Role};
 
@@ -46,10 +47,10 @@ impl<B: Backend> Mesh<B> {
                 table::Change::Conflict(first, second) => self.handle_rival_header(&first, &second),
                 table::Change::Event(Event::Rival(block)) => {
                     let height = block.header.height();
-                    self.multicast.out.events.push_back(Event::Rival(block));
+                    self.events.push_back(Event::Rival(block));
                     self.cancel_second(now, height);
                 }
-                table::Change::Event(event) => self.multicast.out.events.push_back(event),
+                table::Change::Event(event) => self.events.push_back(event),
             }
         }
     }
@@ -61,7 +62,7 @@ impl<B: Backend> Mesh<B> {
                 if block.is_some_and(|block| self.table.wants(block.header()) || block.is_growing())
                 {
                     let chunk = Event::Chunk { height: id.height, offset, bytes, lacking, live };
-                    self.multicast.out.events.push_back(chunk);
+                    self.events.push_back(chunk);
                 }
             }
             Report::SecondManifest(id) => {
@@ -72,6 +73,7 @@ impl<B: Backend> Mesh<B> {
                 }
             }
             Report::Hopeless(id) => self.table.close(now, id, &mut self.multicast),
+            Report::Rates(rates) => self.events.push_back(Event::Rates(rates)),
         }
     }
 
@@ -259,7 +261,7 @@ impl<B: Backend> Mesh<B> {
     fn begin_loads(&mut self, now: Time) {
         while let Some(name) = self.loads.poll_begun(now) {
             if name.height > self.table.floor() {
-                self.multicast.out.events.push_back(Event::Load { name });
+                self.events.push_back(Event::Load { name });
             } else {
                 self.loads.end(name);
             }
@@ -326,7 +328,7 @@ impl<B: Backend> Mesh<B> {
         if let Some(block) = &stored {
             self.table.inherited.set_lost(name, false);
             if self.searches.is_own(name) && self.heir.takes(&block.header, &self.table) {
-                self.multicast.out.events.push_back(self.heir.hand(block.clone()));
+                self.events.push_back(self.heir.hand(block.clone()));
             }
         }
         // An inherited block has not been delivered, so it goes the way of one that has come from a neighbour.
@@ -387,7 +389,7 @@ impl<B: Backend> Mesh<B> {
 
     /// Beyond this many files, a block should wait for the prunings that are under way.
     pub fn places_for_files(&self) -> usize {
-        self.table.places_for_files(self.multicast.config.places_for_files())
+        self.table.places_for_files(self.config.places_for_files())
     }
 
     /// Whether this height has left the window, so that no block is ever taken for it again.

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::event::{Block, Event, Fetched, NoBlock, ReplyPath};
+use rhizome_multicast::block::Block;
 use rhizome_multicast::job::Task;
+use rhizome_multicast::messages::ReplyPath;
 use rhizome_multicast::multicast::Multicast;
 use rhizome_multicast::slot::Sender;
 use rhizome_overlay::Standing;
@@ -17,6 +18,7 @@ use super::Mesh;
 use crate::answers;
 use crate::canvass::Own;
 use crate::epochs::Epochs;
+use crate::event::{Event, Fetched, NoBlock};
 use crate::polls::{Holdings, OWN_TURN};
 use crate::search::{Dropped, Forged};
 use crate::table::Table;
@@ -169,7 +171,7 @@ impl<B: Backend> Mesh<B> {
             .filter(|generators| !generators.is_empty())
             .peekable();
         if known.peek().is_none() && self.loads.begin(now, name, usize::MAX, from) {
-            self.multicast.out.events.push_back(Event::Load { name });
+            self.events.push_back(Event::Load { name });
         }
         for generators in known.collect::<BTreeSet<_>>() {
             if self.multicast.out.uplink.allow_reply(now, from.slot) {
@@ -243,7 +245,7 @@ impl<B: Backend> Mesh<B> {
         let canvasses =
             if canvass.is_for_denial { &mut self.denials } else { &mut self.inquiries.canvasses };
         // A public member asks the witnesses itself.
-        let is_taken_up = self.multicast.config.roster.standing(from.0) != Standing::Public
+        let is_taken_up = self.config.roster.standing(from.0) != Standing::Public
             && self.multicast.around.neighbours.slot_of(from.0).is_some();
         if is_taken_up {
             canvasses.take_up(now, from.0, canvass);
@@ -295,6 +297,7 @@ impl<B: Backend> Mesh<B> {
             &self.gate,
             &mut self.table,
             &mut self.multicast,
+            &mut self.events,
         );
         self.follow_table(now);
     }

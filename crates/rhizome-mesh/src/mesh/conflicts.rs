@@ -2,13 +2,13 @@
 
 use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::conflicts::Conflict;
 use rhizome_multicast::multicast::Multicast;
 use rhizome_multicast::slot::Sender;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::wire::Frame;
 
 use super::Mesh;
+use crate::conflicts::Conflict;
 
 impl<B: Backend> Mesh<B> {
     /// Compares a neighbour's header with the others of its height. The gate deals with a false signature.
@@ -17,7 +17,7 @@ impl<B: Backend> Mesh<B> {
             && self.disputes.allow_check(now, from.slot)
             && header.is_signed::<B>()
         {
-            self.disputes.handle_signed(now, header, &self.table, &mut self.multicast.out.events);
+            self.disputes.handle_signed(now, header, &self.table, &mut self.events);
         }
     }
 
@@ -26,7 +26,7 @@ impl<B: Backend> Mesh<B> {
     pub(super) fn handle_rival_header(&mut self, first: &SignedHeader, second: &SignedHeader) {
         let Some(conflict) = Conflict::of(first, second) else { return };
         let Multicast { around, out, .. } = &mut self.multicast;
-        self.disputes.record(conflict, &mut out.events);
+        self.disputes.record(conflict, &mut self.events);
         for header in [first, second].map(SignedHeader::as_bytes) {
             for (_, neighbour) in around.neighbours.iter() {
                 out.uplink.queue_control(neighbour.id, &Frame::Header { age: None, header });
@@ -42,7 +42,7 @@ impl<B: Backend> Mesh<B> {
             return self.refuse_headers(now, from, &[first, second]);
         };
         let Mesh { disputes, gate, table, multicast, .. } = self;
-        if !disputes.handle_conflict::<B>(now, &conflict, table, &mut multicast.out.events) {
+        if !disputes.handle_conflict::<B>(now, &conflict, table, &mut self.events) {
             return self.cut_off_forger(now, from.id);
         }
         let (height, tag) = conflict.name();

@@ -1,11 +1,11 @@
 //! What a node needs of its host where [finality is the host's](Finality::Host).
 
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::report::NotReady;
 use rhizome_overlay::{Finality, Member, PublicKey, Standing};
 use rhizome_wire::names::Height;
 
 use super::Mesh;
+use crate::report::NotReady;
 
 impl<B: Backend> Mesh<B> {
     /// Takes the host's word that this node's key has signed nothing above a height, or voids it. The mesh only keeps

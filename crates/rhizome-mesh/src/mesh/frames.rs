@@ -5,8 +5,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use rhizome_link::{DirectHead, PeerId, Route, Time};
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::event::{Event, Message, ReplyPath};
-use rhizome_multicast::messages::Direct;
+use rhizome_multicast::messages::{Direct, ReplyPath};
 use rhizome_multicast::multicast::Multicast;
 use rhizome_multicast::output::Output;
 use rhizome_multicast::score::Observation;
@@ -17,6 +16,7 @@ use rhizome_wire::wire::{Frame, frames_in, max_frame_len};
 use super::Mesh;
 use crate::answers;
 use crate::comparisons::{self};
+use crate::event::{Event, Message};
 use crate::polls::Holdings;
 
 impl<B: Backend> Mesh<B> {
@@ -75,15 +75,11 @@ impl<B: Backend> Mesh<B> {
 
     /// Takes in a message, a question or an answer, whether it has come by link or directly.
     fn handle_members_frame(&mut self, now: Time, from: (PeerId, ReplyPath), frame: Frame<'_>) {
-        let ((peer, path), key) = (from, self.multicast.config.roster.member(from.0).key);
+        let ((peer, path), key) = (from, self.config.roster.member(from.0).key);
         match frame {
             Frame::Message(bytes) => {
                 let bytes = Bytes::copy_from_slice(bytes);
-                self.multicast.out.events.push_back(Event::Message(Message {
-                    from: key,
-                    bytes,
-                    path,
-                }));
+                self.events.push_back(Event::Message(Message { from: key, bytes, path }));
             }
             Frame::Poll(poll) => self.handle_poll(now, from, poll),
             Frame::PollAnswer(answer) => {
@@ -145,7 +141,7 @@ impl<B: Backend> Mesh<B> {
         self.multicast.around.neighbours.record_packet(now, slot, number);
         // Refuse a frame above the MTU. Queues are bounded in frames, not bytes, and IP
         // fragmentation would let each be forty times as long.
-        let fits = payload.len() <= max_frame_len(self.multicast.config.roster.mtu());
+        let fits = payload.len() <= max_frame_len(self.config.roster.mtu());
         let (true, Ok(frame)) = (fits, Frame::parse(payload)) else {
             self.multicast.out.counters.malformed_frames += 1;
             return self.observe(now, peer, Observation::Malformed);
@@ -206,15 +202,14 @@ impl<B: Backend> Mesh<B> {
             }
             Frame::Inventory(inventory) => self.inventories.handle_inventory(now, slot, inventory),
             Frame::Bulletins(bulletins) => {
-                let roster = &self.multicast.config.roster;
+                let roster = &self.config.roster;
                 if self.bulletins.handle_bulletins::<B>(now, slot, bulletins, roster).is_err() {
                     self.cut_off_forger(now, peer);
                 }
             }
             Frame::Vouchers(vouchers) => self.handle_vouchers(now, from, vouchers),
             Frame::BulletinRequest(request) => {
-                let (roster, uplink) =
-                    (&self.multicast.config.roster, &mut self.multicast.out.uplink);
+                let (roster, uplink) = (&self.config.roster, &mut self.multicast.out.uplink);
                 self.bulletins.handle_request(now, from, &request, roster, uplink);
             }
             Frame::Unknown { .. } => self.observe(now, peer, Observation::Useless),

@@ -20,7 +20,7 @@ impl<B: Backend> Mesh<B> {
 
     /// For the lab's hostile peers: lifts a cut-off, so that the attack on that peer goes on.
     pub fn forgive(&mut self, peer: PeerId) {
-        self.lift_cut_off(self.multicast.config.roster.member(peer).key);
+        self.lift_cut_off(self.config.roster.member(peer).key);
     }
 
     /// For the lab's hostile peers: lets every neighbour send at any rate, whatever is lost.

@@ -4,12 +4,12 @@ use bytes::Bytes;
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::messages::votes::LEADERS_GREETED;
-use rhizome_multicast::report::{LeadersError, NotReady, PublishError};
 use rhizome_multicast::trees::MAX_EXPECTED;
 use rhizome_overlay::{PublicKey, Schedule};
 use rhizome_wire::names::Height;
 
 use super::Mesh;
+use crate::report::{LeadersError, NotReady, PublishError};
 
 impl<B: Backend> Mesh<B> {
     /// Names the leaders of the heights from `first` on, in a network with [`Schedule::Given`]. Returns whether any is news.

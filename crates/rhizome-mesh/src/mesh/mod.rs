@@ -18,14 +18,14 @@ mod streaming;
 mod votes;
 mod witnesses;
 
+use std::collections::VecDeque;
+
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rhizome_link::Time;
 use rhizome_multicast::backend::{Backend, Verdict};
-use rhizome_multicast::config::{Config, ConfigError};
-use rhizome_multicast::event::{Event, Recovered};
 use rhizome_multicast::job::{Done, Job, Opened, Outcome, Task};
-use rhizome_multicast::multicast::Multicast;
+use rhizome_multicast::multicast::{Multicast, Remembered};
 use rhizome_multicast::time::Timer;
 use rhizome_multicast::transfer::InFlight;
 use rhizome_multicast::uplink::{Outgoing, Transmit};
@@ -35,8 +35,10 @@ use rhizome_wire::names::Height;
 use crate::bulletins::Bulletins;
 use crate::canvass::Canvasses;
 use crate::comparisons::Comparisons;
+use crate::config::{Config, ConfigError};
 use crate::disputes::Disputes;
 use crate::epochs::Epochs;
+use crate::event::{Event, Recovered};
 use crate::fetcher::Fetcher;
 use crate::gate::Gate;
 use crate::heir::Heir;
@@ -56,7 +58,10 @@ use crate::table::Table;
 /// [`poll_event`](Mesh::poll_event), then wait for input or until
 /// [`poll_timeout`](Mesh::poll_timeout).
 pub struct Mesh<B: Backend> {
+    config: Config,
     multicast: Multicast<B>,
+    /// Work for the disk.
+    events: VecDeque<Event>,
     table: Table,
     gate: Gate,
     send_times: send_times::SendTimes,
@@ -83,23 +88,26 @@ impl<B: Backend> Mesh<B> {
     /// Starts a node. `seed` must be fresh and secret.
     pub fn new(
         now: Time,
-        config: Config,
+        mut config: Config,
         recovered: Recovered,
         seed: [u8; 32],
     ) -> Result<Self, ConfigError> {
-        let multicast = Multicast::new(now, config, &recovered, seed)?;
-        let Multicast { config, around, .. } = &multicast;
+        let me = config.validate()?;
+        let Recovered { neighbours, cut_offs, rates, .. } = &recovered;
+        let remembered = Remembered { neighbours, cut_offs, rates: *rates };
+        let multicast = Multicast::new(now, (me, config.settings()), remembered, seed);
+        let around = &multicast.around;
         let stamp_offset = StdRng::from_seed(blake3::derive_key("rhizome 1 polls", &seed)).random();
-        let table = Table::new(now, &recovered, config);
+        let table = Table::new(now, &recovered, &config);
         let mut mesh = Mesh {
-            epochs: Epochs::new(now, config, &recovered),
+            epochs: Epochs::new(now, &config, &recovered),
             heir: Heir::default(),
-            polls: Polls::new(now, (config, around), stamp_offset, Sample::new(&seed, &recovered)),
+            polls: Polls::new(now, (&config, around), stamp_offset, Sample::new(&seed, &recovered)),
             skip_survey: SkipSurvey::new(now),
             table,
             gate: Gate::default(),
             send_times: Default::default(),
-            inventories: Inventories::new(now, config),
+            inventories: Inventories::new(now, &config),
             bulletins: Bulletins::recover::<B>(&recovered.bulletins, &config.roster),
             comparisons: Comparisons::default(),
             disputes: Disputes::new(&recovered),
@@ -110,6 +118,8 @@ impl<B: Backend> Mesh<B> {
             searches: Searches::default(),
             denials: Canvasses::for_denials(),
             highest_signed: None,
+            events: VecDeque::new(),
+            config,
             multicast,
         };
         mesh.polls.defended.extend(&recovered.defended);
@@ -148,7 +158,7 @@ impl<B: Backend> Mesh<B> {
             }
             Outcome::Segment { header, hasher } => {
                 if self.producer.streams.handle_signed(&header, hasher) {
-                    out.events.push_back(Event::Segment(header));
+                    self.events.push_back(Event::Segment(header));
                 }
             }
             Outcome::Committed { block, first, manifests } => {
@@ -168,7 +178,7 @@ impl<B: Backend> Mesh<B> {
             }
             Outcome::Header { from, header, born, signed } => {
                 if signed {
-                    self.disputes.handle_signed(now, &header, table, &mut out.events);
+                    self.disputes.handle_signed(now, &header, table, &mut self.events);
                 }
                 if self.gate.handle_verified(from, (&header, born), signed, table, around, out) {
                     if header.is_segment() {
@@ -219,6 +229,7 @@ impl<B: Backend> Mesh<B> {
             self.review_conduct(now);
             self.refresh_links(now);
             self.multicast.handle_upkeep(now);
+            self.settle(now);
             self.review_position(now);
             self.review_leaders(now);
             let heights = (self.table.position().get(), self.table.newest().unwrap_or_default());
@@ -286,7 +297,7 @@ impl<B: Backend> Mesh<B> {
 
     /// The next thing for the disk to do.
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.multicast.out.events.pop_front()
+        self.events.pop_front()
     }
 
     /// Replaces the contents of `out` with the next datagrams to send. They are already paced.
@@ -316,12 +327,12 @@ impl<B: Backend> Mesh<B> {
 #[cfg(test)]
 mod tests {
     use rhizome_multicast::backend::Ristretto;
-    use rhizome_multicast::event::Recovered;
-    use rhizome_multicast::fixtures::{ME, at, config};
     use rhizome_trace::Event;
     use rhizome_trace::Quantity::Stalled;
 
     use super::Mesh;
+    use crate::event::Recovered;
+    use crate::fixtures::{ME, at, config};
 
     #[test]
     fn a_pause_before_the_first_sample_is_a_stall_and_the_time_before_the_start_is_none() {

@@ -5,35 +5,34 @@ use std::sync::Arc;
 
 use rhizome_link::{Addresses, Dropped, Lines, PeerId, Time};
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::config::{Config, ConfigError};
-use rhizome_multicast::report::{Counters, NotReady, PeerStatus, Status, in_mbit};
+use rhizome_multicast::report::{Counters, PeerStatus, in_mbit};
 use rhizome_overlay::{Overlay, Pin, PublicKey, Roster};
 use rhizome_trace::Recorder;
 use rhizome_wire::names::Height;
 use rhizome_wire::spans::Spans;
 
 use super::Mesh;
+use crate::config::{Config, ConfigError};
 use crate::polls::Holdings;
+use crate::report::{NotReady, Status};
 use crate::table::retention;
 
 impl<B: Backend> Mesh<B> {
     /// Lets a peer that was cut off come back.
     pub fn lift_cut_off(&mut self, key: PublicKey) {
-        if let Some(peer) =
-            self.multicast.around.scores.lift_cut_off(&self.multicast.config.roster, &key)
-        {
+        if let Some(peer) = self.multicast.around.scores.lift_cut_off(&self.config.roster, &key) {
             self.multicast.overlay.unban(peer);
         }
     }
 
     /// The settings in force.
     pub fn config(&self) -> &Config {
-        &self.multicast.config
+        &self.config
     }
 
     /// The roster in force.
     pub fn roster(&self) -> &Arc<Roster> {
-        &self.multicast.config.roster
+        &self.config.roster
     }
 
     /// Says where a [contact](Config::contacts) with host names is now, its IP addresses included. Links that
@@ -78,7 +77,7 @@ impl<B: Backend> Mesh<B> {
 
     /// Starts to look out for another process with this node's key. `process` is random and new at every start.
     pub fn watch_for_twins(&mut self, process: [u8; 8]) {
-        self.multicast.overlay.watch_for_twins(&self.multicast.config.identity, process);
+        self.multicast.overlay.watch_for_twins(&self.config.identity, process);
     }
 
     /// How many datagrams were dropped for this reason, on links or outside them.
@@ -93,7 +92,7 @@ impl<B: Backend> Mesh<B> {
     /// Returns how many of the blocks that this node knows the new roster disowns. Those are no
     /// longer offered to neighbours, and those that are not delivered yet are dropped.
     pub fn set_roster(&mut self, now: Time, next: &Roster) -> Result<usize, ConfigError> {
-        self.set_peers(now, next, self.multicast.config.pins.clone())
+        self.set_peers(now, next, self.config.pins.clone())
     }
 
     /// Like [`set_roster`](Self::set_roster), and replaces the pins in the same step.
@@ -103,13 +102,14 @@ impl<B: Backend> Mesh<B> {
         next: &Roster,
         pins: Vec<Pin>,
     ) -> Result<usize, ConfigError> {
-        self.multicast.config = self.multicast.config.succeeded_by(next, pins)?;
-        let roster = Arc::clone(&self.multicast.config.roster);
-        self.multicast.overlay.set_peers(now, Arc::clone(&roster), &self.multicast.config.pins);
+        self.config = self.config.succeeded_by(next, pins)?;
+        self.multicast.config = self.config.settings();
+        let roster = Arc::clone(&self.config.roster);
+        self.multicast.overlay.set_peers(now, Arc::clone(&roster), &self.config.pins);
         self.multicast.around.members = roster.len();
         self.follow_overlay(now);
 
-        self.inventories.handle_roster(&self.multicast.config);
+        self.inventories.handle_roster(&self.config);
         self.multicast.intake.set_roster(roster);
         let disowned = self.apply_roster(now);
         if self.epochs.status().is_some_and(|epoch| epoch.is_changing) {
@@ -121,7 +121,7 @@ impl<B: Backend> Mesh<B> {
 
     /// What [`set_peers`](Self::set_peers) would return, with the settings that it would lead to.
     pub fn try_peers(&self, next: &Roster, pins: Vec<Pin>) -> Result<(Config, usize), ConfigError> {
-        let config = self.multicast.config.succeeded_by(next, pins)?;
+        let config = self.config.succeeded_by(next, pins)?;
         let headers = self.table.newest_first().map(|entry| entry.header.fields());
         let disowned = headers.filter(|header| !header.fits(&config.roster)).count();
         Ok((config, disowned))
@@ -144,20 +144,20 @@ impl<B: Backend> Mesh<B> {
 
     /// Bans the members that are cut off, and counts the blocks that the roster disowns.
     pub(super) fn apply_roster(&mut self, now: Time) -> usize {
-        for peer in self.multicast.around.scores.cut_off_members(&self.multicast.config.roster) {
+        for peer in self.multicast.around.scores.cut_off_members(&self.config.roster) {
             self.ban(now, peer);
         }
-        let has_only_followers = self.multicast.config.possible_sources() == 0;
+        let has_only_followers = self.config.possible_sources() == 0;
         self.multicast.around.congestion.set_heeds_all(has_only_followers);
-        self.bulletins.handle_roster(&self.multicast.config.roster);
+        self.bulletins.handle_roster(&self.config.roster);
         let disowned = self.table.set_roster(now, &mut self.multicast);
         self.gate.handle_roster(&self.table);
         self.producer.handle_roster(&self.table);
         let next_height = Holdings { table: &self.table, gate: &self.gate }.next_height();
-        self.epochs.handle_roster(now, &self.multicast.config.roster, next_height);
+        self.epochs.handle_roster(now, &self.config.roster, next_height);
         self.polls.handle_roster(
             now,
-            (&self.multicast.config, &self.multicast.around),
+            (&self.config, &self.multicast.around),
             self.epochs.office(),
             next_height,
         );
@@ -181,7 +181,7 @@ impl<B: Backend> Mesh<B> {
                 readiness => readiness?,
             }
         }
-        let me = self.multicast.config.identity.key();
+        let me = self.config.identity.key();
         let coming = self.table.working().filter(|entry| {
             !entry.is_delivered
                 && entry.header.fields().producer == me
@@ -209,7 +209,7 @@ impl<B: Backend> Mesh<B> {
 
     /// Each neighbour.
     pub fn peers(&self) -> Vec<PeerStatus> {
-        self.multicast.around.statuses(&self.multicast.config.roster)
+        self.multicast.around.statuses(&self.config.roster)
     }
 
     /// The flight recorder.

@@ -2,13 +2,14 @@
 
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::event::{CutOff, Event, Message};
 use rhizome_multicast::multicast::Multicast;
+use rhizome_multicast::report::CutOff;
 use rhizome_multicast::score::Observation;
 use rhizome_overlay::{Change, PublicKey};
 use rhizome_wire::wire::Frame;
 
 use super::Mesh;
+use crate::event::{Event, Message};
 
 impl<B: Backend> Mesh<B> {
     #[inline]
@@ -18,12 +19,9 @@ impl<B: Backend> Mesh<B> {
                 Change::Joined(peer) => self.neighbour_joined(now, peer),
                 Change::Left(peer) => self.neighbour_left(now, peer),
             }
-            let keys = self
-                .multicast
-                .overlay
-                .neighbours()
-                .map(|id| self.multicast.config.roster.member(id).key);
-            self.multicast.out.events.push_back(Event::Neighbours(keys.collect()));
+            let keys =
+                self.multicast.overlay.neighbours().map(|id| self.config.roster.member(id).key);
+            self.events.push_back(Event::Neighbours(keys.collect()));
         }
     }
 
@@ -124,7 +122,7 @@ impl<B: Backend> Mesh<B> {
         if !self.multicast.around.scores.is_cut_off(peer) {
             self.ban(now, peer);
             self.multicast.out.counters.cut_offs += 1;
-            self.multicast.out.events.push_back(Event::CutOff(record));
+            self.events.push_back(Event::CutOff(record));
         }
     }
 
@@ -132,13 +130,12 @@ impl<B: Backend> Mesh<B> {
     /// so a milder penalty, which spares pins, would let one neighbour take all its time.
     pub(super) fn cut_off_forger(&mut self, now: Time, peer: PeerId) {
         self.multicast.out.counters.forgeries += 1;
-        let (key, reason) =
-            (self.multicast.config.roster.member(peer).key, "sent a false signature".into());
+        let (key, reason) = (self.config.roster.member(peer).key, "sent a false signature".into());
         self.cut_off(now, peer, CutOff { key, reason, bad_pieces: 0 });
     }
 
     pub(super) fn ban(&mut self, now: Time, peer: PeerId) {
-        self.multicast.around.scores.cut_off(&self.multicast.config.roster, peer);
+        self.multicast.around.scores.cut_off(&self.config.roster, peer);
         self.multicast.overlay.ban(now, peer);
         self.follow_overlay(now);
     }
@@ -147,7 +144,8 @@ impl<B: Backend> Mesh<B> {
     /// lost. Any node reaches its neighbours, and a producer reaches every public member. Messages
     /// are rationed at both ends, and those beyond the ration are dropped.
     pub fn send_message(&mut self, now: Time, to: &PublicKey, bytes: &[u8]) {
-        let Multicast { config, around, .. } = &mut self.multicast;
+        let config = &self.config;
+        let Multicast { around, .. } = &mut self.multicast;
         let Some(peer) = config.roster.id(to) else { return };
         let is_linked = around.neighbours.slot_of(peer).is_some();
         if is_linked
@@ -160,7 +158,7 @@ impl<B: Backend> Mesh<B> {
     /// Answers a message, once. Unless the two are neighbours, an answer that is longer than the
     /// message is dropped.
     pub fn reply(&mut self, now: Time, message: &Message, bytes: &[u8]) {
-        if let Some(peer) = self.multicast.config.roster.id(&message.from) {
+        if let Some(peer) = self.config.roster.id(&message.from) {
             self.multicast.answer(now, (peer, message.path), &Frame::Message(bytes));
         }
     }
@@ -168,8 +166,6 @@ impl<B: Backend> Mesh<B> {
     /// The neighbours whose messages this node hears, each with whether it has fallen silent.
     pub fn sources(&self, now: Time) -> impl Iterator<Item = (PublicKey, bool)> + Clone {
         let sources = self.multicast.around.neighbours.sources().map(|(_, neighbour)| neighbour);
-        sources.map(move |source| {
-            (self.multicast.config.roster.member(source.id).key, source.is_silent(now))
-        })
+        sources.map(move |source| (self.config.roster.member(source.id).key, source.is_silent(now)))
     }
 }

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::event::Event;
 use rhizome_multicast::multicast::Multicast;
 use rhizome_overlay::PublicKey;
 use rhizome_wire::names::Height;
 
 use super::Mesh;
+use crate::event::Event;
 use crate::judge::Judge;
 use crate::table::retention::Room;
 
@@ -43,7 +43,7 @@ impl<B: Backend> Mesh<B> {
     pub fn handle_clock(&mut self, now: Time, unix_time: Duration) {
         self.searches.handle_clock(now, unix_time);
         self.multicast.messages.handle_clock(unix_time);
-        if let Some(clock) = self.multicast.config.roster.clock()
+        if let Some(clock) = self.config.roster.clock()
             && self.table.tick(Height(clock.position(unix_time)))
         {
             self.reconsider_headers(now);
@@ -63,20 +63,21 @@ impl<B: Backend> Mesh<B> {
         self.multicast
             .around
             .trees
-            .expect(producers.iter().filter_map(|key| self.multicast.config.roster.find(key)));
+            .expect(producers.iter().filter_map(|key| self.config.roster.find(key)));
         self.reconsider_headers(now);
     }
 
     pub(super) fn review_position(&mut self, now: Time) {
         let table = &mut self.table;
-        let Multicast { config, around, out, .. } = &mut self.multicast;
+        let config = &self.config;
+        let Multicast { around, out, .. } = &mut self.multicast;
         let (neighbours, uplink) = (&around.neighbours, &mut out.uplink);
         let position = table.position();
         let (newest, lead) = (self.polls.newest(position), self.polls.lead(position));
         let named =
             self.bulletins.handle_upkeep::<B>(now, config, (position, newest), neighbours, uplink);
         table.save_entered(now);
-        out.events.extend(self.bulletins.poll_save(now).map(Event::Bulletins));
+        self.events.extend(self.bulletins.poll_save(now).map(Event::Bulletins));
         let has_moved = table.enter(named) | table.follow_members(newest, lead);
         table.review_horizon(now);
         if let Some(lowest) = self.polls.lowest_used_below(table.first_height()) {

@@ -3,15 +3,15 @@
 use bytes::Bytes;
 use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::event::Event;
 use rhizome_multicast::job::BlockId;
 use rhizome_multicast::multicast::Multicast;
-use rhizome_multicast::report::{NotReady, PublishError};
 use rhizome_trace::Stage;
 use rhizome_wire::header::{Header, SignedHeader};
 use rhizome_wire::names::{BlockName, Height};
 
 use super::Mesh;
+use crate::event::Event;
+use crate::report::{NotReady, PublishError};
 use crate::table::{Dispute, Role, retention};
 
 impl<B: Backend> Mesh<B> {
@@ -43,7 +43,8 @@ impl<B: Backend> Mesh<B> {
         let draft = Header { previous, ..draft };
         self.review_lapse(now);
         let Mesh { table, inventories, multicast, .. } = self;
-        let result = self.producer.sign(now, (draft, bytes), table, inventories, multicast);
+        let result =
+            self.producer.sign(now, (draft, bytes), (&self.config, table), inventories, multicast);
         let refused = |error: PublishError| Stage::Refused(error.to_string().into());
         self.multicast.around.trace.stage(
             now,
@@ -66,7 +67,7 @@ impl<B: Backend> Mesh<B> {
     /// Takes in a header that this node is said to have signed before its start. Returns whether it
     /// did. The header is listed whatever the position or the judge say, if the roster admits it.
     pub fn recall_header(&mut self, now: Time, header: SignedHeader) -> bool {
-        let (fields, roster) = (header.fields(), &self.multicast.config.roster);
+        let (fields, roster) = (header.fields(), &self.config.roster);
         let is_own = self.table.is_own(&header) && fields.network == roster.network_id();
         let is_signed = is_own && fields.producer_in(roster).is_some() && header.is_signed::<B>();
         let fits = fields.fits(roster);
@@ -150,7 +151,7 @@ impl<B: Backend> Mesh<B> {
             return Ok(false);
         };
         match self.table.overtaken_by(header.name()) {
-            Some(by) => self.multicast.out.events.push_back(Event::Overtaken { by }),
+            Some(by) => self.events.push_back(Event::Overtaken { by }),
             None => self.signed(now, header, bytes),
         }
         Ok(true)
@@ -219,10 +220,7 @@ impl<B: Backend> Mesh<B> {
 
     pub(super) fn signed(&mut self, now: Time, header: SignedHeader, bytes: Bytes) {
         self.multicast.around.trace.stage(now, header.height().0, Stage::Saving);
-        self.multicast
-            .out
-            .events
-            .push_back(Event::Signed { header: header.clone(), bytes: bytes.clone() });
+        self.events.push_back(Event::Signed { header: header.clone(), bytes: bytes.clone() });
         if !self.producer.streams.hold_last(&header, &bytes) {
             self.open_own(now, header, bytes);
         }
@@ -277,14 +275,14 @@ impl<B: Backend> Mesh<B> {
                         && self.table.is_own(&entry.header)
                 })
                 .map(|entry| entry.height().below());
-            self.multicast.out.events.extend(lowest.or(self.newest_signed()).map(Event::Released));
+            self.events.extend(lowest.or(self.newest_signed()).map(Event::Released));
         }
     }
 
     /// Queues an [`Event::Abandon`], in order with the other work for the disk.
     pub fn abandon(&mut self, name: BlockName, is_spare: bool) {
-        let room = self.multicast.config.room_to_abandon();
-        self.multicast.out.events.push_back(Event::Abandon { name, is_spare, room });
+        let room = self.config.room_to_abandon();
+        self.events.push_back(Event::Abandon { name, is_spare, room });
     }
 
     /// Changes [`Recovered::is_guarding`](crate::Recovered::is_guarding).

@@ -6,18 +6,19 @@ use std::collections::BTreeSet;
 use rand::seq::IteratorRandom;
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::config::READY_WINDOW;
-use rhizome_multicast::event::{Event, ReplyPath};
+use rhizome_multicast::messages::ReplyPath;
 use rhizome_multicast::multicast::Multicast;
 use rhizome_multicast::output::Output;
-use rhizome_multicast::report::NotReady;
 use rhizome_multicast::slot::Sender;
 use rhizome_overlay::Standing;
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Frame, Inventory, MAX_ASKED, MAX_HEIGHTS, Phase, Poll, Vouchers};
 
 use super::Mesh;
+use crate::config::READY_WINDOW;
+use crate::event::Event;
 use crate::polls::{Holdings, Word};
+use crate::report::NotReady;
 use crate::table::{Entry, retention};
 
 impl<B: Backend> Mesh<B> {
@@ -27,8 +28,7 @@ impl<B: Backend> Mesh<B> {
         self.has_its_position()?;
         let word = self.polls.word(now);
         // One of several producers could otherwise keep its neighbours waiting for blocks that never come.
-        let is_proven =
-            word == Ok(Word::Settled) && self.multicast.config.roster.producers().len() > 1;
+        let is_proven = word == Ok(Word::Settled) && self.config.roster.producers().len() > 1;
         // A live block that is on its way makes no node unready, and so its header must not.
         let lagging = usize::from(self.inventories.may_lag_by_loss(now));
         self.is_level_with_neighbours(now, (READY_WINDOW, lagging), |entry| {
@@ -136,15 +136,14 @@ impl<B: Backend> Mesh<B> {
         may_matter: impl Fn(&Entry) -> bool,
     ) -> Result<(), NotReady> {
         let neighbours = self.multicast.around.neighbours.sources().count();
-        if neighbours == 0 && self.multicast.config.possible_sources() > 0 {
+        if neighbours == 0 && self.config.possible_sources() > 0 {
             return Err(NotReady::NoNeighbours);
         }
         if retention::is_host_behind(&self.table) {
             return Err(NotReady::HostBehind);
         }
-        let lacking = |slot, inventory: &_| {
-            self.gate.lacking(slot, inventory, &self.table, &self.multicast.config)
-        };
+        let lacking =
+            |slot, inventory: &_| self.gate.lacking(slot, inventory, &self.table, &self.config);
         let is_abreast = self.inventories.is_abreast(lagging, lacking);
         // A node that waits for the position does not sync either, and the position is the better reason.
         if is_abreast != Err(NotReady::NoPosition) {
@@ -165,14 +164,14 @@ impl<B: Backend> Mesh<B> {
         let own = Holdings { table: &self.table, gate: &self.gate };
         self.polls.handle_upkeep(
             now,
-            (&self.multicast.config, &self.multicast.around),
+            (&self.config, &self.multicast.around),
             self.epochs.office(),
             &own,
         );
         if self.polls.is_unanswered(now) {
             self.epochs.call_roll(now);
         }
-        self.inventories.is_up_to_date = self.multicast.config.publish_quorum.is_none()
+        self.inventories.is_up_to_date = self.config.publish_quorum.is_none()
             && (self.epochs.epoch().is_some() || self.polls.is_of_sample())
             && !self.polls.is_stale(now);
         // Blocks that were listed later do not count, or one producer's duds could keep all from settling.
@@ -195,10 +194,11 @@ impl<B: Backend> Mesh<B> {
     }
 
     fn send_vouchers(&mut self, now: Time) {
-        let Multicast { config, around, out, .. } = &mut self.multicast;
+        let config = &self.config;
+        let Multicast { around, out, .. } = &mut self.multicast;
         let neighbours = around.neighbours.iter().map(|(slot, neighbour)| (slot, neighbour.id));
         let public = neighbours.filter(|&(_, id)| config.roster.standing(id) == Standing::Public);
-        let own = (&*config, &self.epochs.post(), &self.table);
+        let own = (config, &self.epochs.post(), &self.table);
         for (peer, vouchers) in self.polls.poll_vouchers::<B>(now, own, public) {
             out.uplink.queue_rider(peer, &Frame::Vouchers(vouchers));
         }
@@ -206,7 +206,7 @@ impl<B: Backend> Mesh<B> {
 
     pub(super) fn handle_vouchers(&mut self, now: Time, from: Sender, vouchers: Vouchers) {
         let own = Holdings { table: &self.table, gate: &self.gate };
-        let network = self.multicast.config.roster.network_id();
+        let network = self.config.roster.network_id();
         if self.polls.handle_vouchers::<B>(now, (from.slot, vouchers), &network, &own).is_err() {
             self.cut_off_forger(now, from.id);
         }
@@ -251,14 +251,14 @@ impl<B: Backend> Mesh<B> {
 
     pub(super) fn send_polls(&mut self, now: Time) {
         for (member, poll) in self.polls.poll_round(now) {
-            self.epochs.record_request(now, self.multicast.config.roster.member(member).key);
+            self.epochs.record_request(now, self.config.roster.member(member).key);
             self.multicast.ask(now, member, &Frame::Poll(poll));
         }
     }
 
     pub(super) fn handle_poll(&mut self, now: Time, from: (PeerId, ReplyPath), poll: Poll) {
         let Mesh { polls, epochs, table, .. } = self;
-        let Multicast { config, .. } = &mut self.multicast;
+        let config = &self.config;
         // A public member polls for itself.
         if poll.hops > 0 && config.roster.standing(from.0) == Standing::Public {
             return;
@@ -277,7 +277,8 @@ impl<B: Backend> Mesh<B> {
 
     pub(super) fn review_catch_up(&mut self, now: Time) {
         let Mesh { table, inventories, .. } = self;
-        let Multicast { config, transfers, around, out, rng, .. } = &mut self.multicast;
+        let config = &self.config;
+        let Multicast { transfers, around, out, rng, .. } = &mut self.multicast;
         let (neighbours, uplink) = (&around.neighbours, &mut out.uplink);
         inventories.send(now, table.position().get(), table.heights(), neighbours, uplink);
         let lacking = |slot, inventory: &_| self.gate.lacking(slot, inventory, table, config);
@@ -285,7 +286,7 @@ impl<B: Backend> Mesh<B> {
         self.comparisons.handle_upkeep(now, (table, &self.disputes), neighbours, uplink, rng);
         self.disputes.handle_upkeep(now, table.floor(), neighbours, uplink);
         let resent = self.producer.poll_resend(now, (table, transfers), inventories, around);
-        out.events.extend(resent.map(|name| Event::Load { name }));
+        self.events.extend(resent.map(|name| Event::Load { name }));
         self.fetcher.handle_upkeep(now, table, inventories, &mut self.multicast);
         self.review_backlists(now);
         self.follow_table(now);

@@ -3,16 +3,16 @@
 use bytes::Bytes;
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::event::{Beginning, Event};
 use rhizome_multicast::multicast::Multicast;
-use rhizome_multicast::report::PublishError;
 use rhizome_multicast::slot::Sender;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockName, Height};
 
 use super::Mesh;
 use crate::answers;
+use crate::event::{Beginning, Event};
 use crate::produce::StreamId;
+use crate::report::PublishError;
 
 impl<B: Backend> Mesh<B> {
     /// Begins a block whose bytes are [appended](Self::append_stream) as they are built. Then
@@ -110,7 +110,7 @@ impl<B: Backend> Mesh<B> {
     pub(super) fn overtaken(&mut self, now: Time, by: BlockName) {
         self.producer.handle_saved(by.height);
         self.finish_stream(now, by.height, false);
-        self.multicast.out.events.push_back(Event::Overtaken { by });
+        self.events.push_back(Event::Overtaken { by });
     }
 
     pub(super) fn review_streams(&mut self, now: Time) {

@@ -2,8 +2,6 @@
 
 use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::event::Event;
-use rhizome_multicast::report::EpochStatus;
 use rhizome_multicast::transfer::{Stage, Transfer};
 use rhizome_overlay::WitnessSet;
 use rhizome_wire::header::SignedHeader;
@@ -13,7 +11,9 @@ use rhizome_wire::wire::Post;
 
 use super::Mesh;
 use crate::epochs::Epoch;
+use crate::event::Event;
 use crate::polls::Holdings;
+use crate::report::EpochStatus;
 
 /// The most inherited blocks that are read back and delivered at once.
 const MAX_DELIVERING: usize = 8;
@@ -142,7 +142,7 @@ impl<B: Backend> Mesh<B> {
             block.stage() == Stage::Stored && self.heir.takes(block.header(), &self.table)
         });
         if let Some(block) = whole.filter(|_| self.searches.is_own(name)) {
-            self.multicast.out.events.push_back(self.heir.hand(block.to_block()));
+            self.events.push_back(self.heir.hand(block.to_block()));
         }
     }
 
@@ -186,6 +186,6 @@ impl<B: Backend> Mesh<B> {
             self.multicast.ask(now, member, &request);
         }
         self.epochs.refuted.drain(..).for_each(|name| self.table.inherited.forget(name));
-        self.multicast.out.events.extend(self.epochs.poll_save(now).map(Event::Epoch));
+        self.events.extend(self.epochs.poll_save(now).map(Event::Epoch));
     }
 }

@@ -15,7 +15,6 @@
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
-use rhizome_multicast::config::Config;
 use rhizome_multicast::slot::{Slot, SlotSet};
 use rhizome_multicast::time::STALE_AFTER;
 use rhizome_overlay::{PublicKey, Signatures};
@@ -27,6 +26,7 @@ use super::answer::Answer;
 use super::holdings::Holdings;
 use super::panel::{Kind, Panel};
 use super::read::{Asker, Read};
+use crate::config::Config;
 
 /// How often a witness signs. Their turns are spread, so a majority's word is about 2 s old, as a poll's is.
 const PERIOD: Duration = Duration::from_millis(2500);

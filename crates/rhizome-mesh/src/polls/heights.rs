@@ -3,12 +3,12 @@
 use rhizome_overlay::{PublicKey, Roster};
 use std::collections::BTreeSet;
 
-use rhizome_multicast::config::MOST_YOUNG_BLOCKS;
 use rhizome_wire::names::Height;
 use rhizome_wire::spans;
 
 use super::Polls;
 use super::answer::Answer;
+use crate::config::MOST_YOUNG_BLOCKS;
 use crate::table::{Table, Witnessed};
 
 impl Polls {

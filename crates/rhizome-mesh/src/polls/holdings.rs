@@ -1,10 +1,10 @@
 //! What this node tells others that it holds, and whether it has what they hold.
 
-use rhizome_multicast::config::READY_WINDOW;
 use rhizome_wire::names::{BlockName, Height};
 use rhizome_wire::spans::{self, Span};
 use rhizome_wire::wire::MAX_HEIGHTS;
 
+use crate::config::READY_WINDOW;
 use crate::gate::Gate;
 use crate::table::{Entry, Role, Table};
 
@@ -100,11 +100,11 @@ impl Holdings<'_> {
 #[cfg(test)]
 mod tests {
     use rhizome_multicast::backend::Ristretto;
-    use rhizome_multicast::fixtures::{ME, at, config, header, identity, multicast};
     use rhizome_wire::header::Header;
 
     use super::*;
     use crate::Recovered;
+    use crate::fixtures::{ME, at, config, header, identity, multicast};
 
     #[test]
     fn a_producer_lists_its_cancelled_block_before_the_disk_has_delivered_it() {

@@ -24,9 +24,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
-use rhizome_multicast::config::Config;
 use rhizome_multicast::neighbourhood::Neighbourhood;
-use rhizome_multicast::report::NotReady;
 use rhizome_multicast::slot::Slot;
 use rhizome_multicast::time::{FROZEN_AFTER, STALE_AFTER};
 use rhizome_overlay::{PublicKey, Signatures, Votes};
@@ -43,6 +41,8 @@ use self::panel::{Kind, Panel};
 pub(crate) use self::read::Word;
 use self::read::{Asker, Read};
 pub(crate) use self::sample::Sample;
+use crate::config::Config;
+use crate::report::NotReady;
 use crate::table::{Position, Table};
 
 /// How often a node polls when nobody waits for the result.

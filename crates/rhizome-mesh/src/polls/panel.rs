@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use rhizome_link::PeerId;
-use rhizome_multicast::config::Config;
 use rhizome_multicast::neighbourhood::Neighbourhood;
 use rhizome_overlay::{Finality, PublicKey, Roster, Standing, Votes, WitnessSet};
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Digest, Phase, Post};
 
 use super::sample::Sample;
+use crate::config::Config;
 
 /// Of a list of so many, more store each block than a majority needs to meet.
 const SPARES_ONE: usize = 4;

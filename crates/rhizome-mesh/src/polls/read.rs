@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
-use rhizome_multicast::report::NotReady;
 use rhizome_multicast::time::{ASK_AGAIN_AFTER, STALE_AFTER};
 use rhizome_overlay::{PublicKey, Votes};
 use rhizome_wire::names::{BlockHash, BlockName, Height};
@@ -16,6 +15,7 @@ use super::answer::Answer;
 use super::holdings::Holdings;
 use super::panel::{Kind, Panel};
 use super::sample::Sample;
+use crate::report::NotReady;
 use crate::survey::pause_after;
 
 /// A poll has room for this many bytes more than the member's last answer needed.

@@ -6,9 +6,9 @@
 //! No epoch shows whether the chain has begun. So members that have never had a block, which are *empty*, may be the
 //! founders of a network or an island of lost disks. Their votes count only if they cannot be such an island.
 
-use rhizome_multicast::event::{Origin, Recovered};
 use rhizome_overlay::{PublicKey, Votes, WitnessSet};
 
+use crate::event::{Origin, Recovered};
 use crate::table::Table;
 
 #[derive(Clone, Copy, Default)]

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use rhizome_codec::{Format, GENERATION_PIECES, Geometry, POINT_BYTES};
 use rhizome_link::{BULK_OVERHEAD, ip_overhead};
-use rhizome_multicast::config::Config;
 use rhizome_multicast::neighbourhood::Neighbourhood;
 use rhizome_multicast::neighbours::Neighbours;
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Binding, PieceHead, piece_wire_bytes};
+
+use rhizome_multicast::settings::Settings;
 
 /// What a node should receive at most, in multiples of the block's size.
 const BUDGET: f32 = 1.35;
@@ -38,7 +39,7 @@ const PACE_OVERHEAD: f32 = 1.08;
 ///
 /// A piece that outgrows a path is fragmented there, which doubles its datagrams. So it is only as wide as fits each
 /// of this node's own paths, which stand for the network's. No neighbour can push it below the roster's least.
-pub(super) fn width(begun: Option<usize>, config: &Config, around: &Neighbourhood) -> usize {
+pub(super) fn width(begun: Option<usize>, config: &Settings, around: &Neighbourhood) -> usize {
     let (format, roster) = (config.tuning.format, &config.roster);
     if format == Format::Dense {
         return roster.width();
@@ -73,7 +74,7 @@ pub(super) fn usual_parity(
     geometry: Geometry,
     loss: f32,
     interval: Duration,
-    config: &Config,
+    config: &Settings,
 ) -> usize {
     let (sources, idle) = (geometry.sources() as f32, interval.min(LONGEST_INTERVAL));
     let earning = sources - WITHOUT_PARITY - WITHOUT_PARITY_PER_S * idle.as_secs_f32();
@@ -85,7 +86,7 @@ pub(super) fn usual_parity(
 }
 
 /// Adds the usual parity, and as much more as a header may name, to be sent on demand.
-pub(super) fn with_parity(geometry: Geometry, loss: f32, config: &Config) -> Geometry {
+pub(super) fn with_parity(geometry: Geometry, loss: f32, config: &Settings) -> Geometry {
     let usual = usual_parity(geometry, loss, Duration::ZERO, config);
     let named =
         if config.tuning.on_demand_parity && usual > 0 { geometry.max_parity() } else { usual };
@@ -112,9 +113,9 @@ pub(super) fn pace(width: usize, bits_per_s: u64, loss: f32) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use rhizome_multicast::fixtures::{PRODUCER, config, config_among};
 
     use super::*;
+    use rhizome_multicast::fixtures::{PRODUCER, config, config_among};
 
     #[test]
     fn a_better_link_or_a_larger_mesh_never_gets_less_parity() {

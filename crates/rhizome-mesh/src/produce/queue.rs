@@ -173,9 +173,9 @@ impl<T> BlockQueue<T> {
 
 #[cfg(test)]
 mod tests {
-    use rhizome_multicast::fixtures::at;
 
     use super::*;
+    use crate::fixtures::at;
 
     const SENDING: Duration = Duration::from_millis(400);
 

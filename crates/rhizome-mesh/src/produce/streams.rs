@@ -16,11 +16,11 @@ use rhizome_codec::Geometry;
 use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::job::Task;
-use rhizome_multicast::report::PublishError;
 use rhizome_overlay::Identity;
 use rhizome_wire::header::{Header, SignedHeader, Stream};
 use rhizome_wire::names::Height;
 
+use crate::report::PublishError;
 use crate::table::MAX_STREAM_AGE;
 
 /// The most heights above this node's newest block that have a segment of its own. Further streams go whole.

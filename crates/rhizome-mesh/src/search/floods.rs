@@ -12,12 +12,12 @@ use std::time::Duration;
 
 use rhizome_link::{Budget, PeerId, Time};
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::config::Config;
 use rhizome_multicast::slot::{Slot, Slots};
 use rhizome_wire::names::BlockName;
 use rhizome_wire::wire::{Flood, Query};
 
 use super::{Forged, GIVE_UP_AFTER};
+use rhizome_multicast::settings::Settings;
 
 /// How many queries a member may have passed on to the whole mesh in a second.
 const FLOODS_PER_SECOND: u32 = 4;
@@ -83,7 +83,7 @@ impl Floods {
     pub fn sign<B: Backend>(
         &mut self,
         now: Time,
-        config: &Config,
+        config: &Settings,
         name: BlockName,
         earlier: u32,
     ) -> Option<Flood> {
@@ -104,7 +104,7 @@ impl Floods {
     pub fn charge<B: Backend>(
         &mut self,
         now: Time,
-        config: &Config,
+        config: &Settings,
         slot: Slot,
         (name, flood): (BlockName, Flood),
     ) -> Result<Charge, Forged> {

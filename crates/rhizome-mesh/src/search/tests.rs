@@ -2,12 +2,12 @@
 
 use rhizome_link::PeerId;
 use rhizome_multicast::backend::{Ristretto, Signatures};
-use rhizome_multicast::event::Recovered;
-use rhizome_multicast::fixtures::{ME, at, config, header, identity, multicast, peer};
 use rhizome_wire::wire::{Flood, Frame};
 
 use super::floods::FLOOD_BURST;
 use super::*;
+use crate::event::Recovered;
+use crate::fixtures::{ME, at, config, header, identity, multicast, peer};
 
 /// A node that holds no block, usually with three neighbours.
 struct Node {
@@ -76,7 +76,9 @@ impl Node {
             )
             .into_iter();
         let pulls = names
-            .flat_map(|name| searches.poll_pulls(at(ms), name, table, multicast))
+            .flat_map(|name| {
+                searches.poll_pulls(at(ms), name, table, multicast, &mut Default::default())
+            })
             .flat_map(|it| it.from.iter())
             .collect();
         let sent = std::iter::from_fn(|| multicast.out.uplink.poll_control());

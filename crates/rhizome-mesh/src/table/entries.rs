@@ -163,9 +163,9 @@ fn join(runs: &mut BTreeMap<Height, Height>, height: Height) {
 mod tests {
     use rand::rngs::SmallRng;
     use rand::{RngExt, SeedableRng};
-    use rhizome_multicast::fixtures::{at, header};
 
     use super::*;
+    use crate::fixtures::{at, header};
     use crate::table::key_of;
 
     #[test]

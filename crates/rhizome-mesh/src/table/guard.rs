@@ -4,10 +4,10 @@
 //! [needs its guard](Table::needs_guard). The host keeps the window bounded by setting aside what
 //! [overflows](super::retention::overflow).
 
-use rhizome_multicast::event::Recovered;
 use rhizome_wire::names::Height;
 
 use super::{Entry, Role, Table};
+use crate::event::Recovered;
 
 pub(super) struct Guard {
     /// The host releases each of this node's blocks, once others have it or a copy is set aside.

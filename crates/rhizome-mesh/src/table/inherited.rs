@@ -8,9 +8,10 @@
 use std::collections::BTreeMap;
 
 use rhizome_link::Time;
-use rhizome_multicast::event::Recovered;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockName, Height};
+
+use crate::event::Recovered;
 
 pub(crate) struct Heirloom {
     pub header: SignedHeader,

@@ -11,7 +11,6 @@
 use std::collections::BTreeMap;
 
 use rhizome_link::Time;
-use rhizome_multicast::config::SPREADING_BLOCKS;
 use rhizome_multicast::time::STALE_AFTER;
 use rhizome_wire::names::Height;
 use rhizome_wire::spans::Span;
@@ -19,6 +18,7 @@ use rhizome_wire::spans::Span;
 use super::position::MAX_STEP;
 use super::skips::LONG_SKIP;
 use super::{Entry, Table};
+use crate::config::SPREADING_BLOCKS;
 
 /// A chain's *stride* is the median of this many steps.
 const STEPS: usize = 64;

@@ -17,7 +17,6 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::config::RIVAL_PLACES;
 use rhizome_multicast::time::FIRST_BACKOFF;
 use rhizome_multicast::transfer::{Assembly, Stage, Transfer};
 use rhizome_multicast::transfers::Transfers;
@@ -25,6 +24,7 @@ use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockName, Height};
 
 use super::Table;
+use crate::config::RIVAL_PLACES;
 
 /// The most requests that are remembered. The lowest are forgotten first.
 const MAX_ASKED: usize = 4096;

@@ -7,13 +7,13 @@
 //! `docs/guarantees.md` lists what each answer rests on.
 
 use rhizome_link::Time;
-use rhizome_multicast::config::READY_WINDOW;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockName, Height};
 use rhizome_wire::spans::{self, Span};
 
 use super::Table;
 use super::inherited::Heirloom;
+use crate::config::READY_WINDOW;
 
 impl Table {
     /// Whether this very block is stored.

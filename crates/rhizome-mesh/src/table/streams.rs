@@ -11,7 +11,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::event::{Beginning, Event};
 use rhizome_multicast::job::BlockId;
 use rhizome_multicast::multicast::Multicast;
 use rhizome_multicast::time::LIVE_FOR;
@@ -20,6 +19,7 @@ use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::Height;
 
 use super::{Change, Entry, Table, key_of, keys};
+use crate::event::{Beginning, Event};
 
 /// A producer signs no segment for a stream that began to leave longer ago than this.
 pub(crate) const MAX_STREAM_AGE: Duration = Duration::from_secs(15);

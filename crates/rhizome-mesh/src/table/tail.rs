@@ -19,11 +19,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rhizome_link::Time;
-use rhizome_multicast::config::{BYTES_BESIDE_A_BLOCK, Config, MOST_YOUNG_BLOCKS};
 use rhizome_wire::names::Height;
 
 use super::retention::{self, SPARE_FILES};
 use super::{Entry, Table, keys};
+use crate::config::{BYTES_BESIDE_A_BLOCK, Config, MOST_YOUNG_BLOCKS};
 use crate::inventories::Inventories;
 
 /// Young blocks get the bytes of a window of blocks that are at most this large. So no load takes more disk by the

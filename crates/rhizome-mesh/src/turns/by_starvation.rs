@@ -173,9 +173,9 @@ fn needs_the_cores<B: Backend>(now: Time, block: &Assembly<B>) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use rhizome_multicast::fixtures::at;
 
     use super::*;
+    use crate::fixtures::at;
 
     #[test]
     fn no_rhythm_of_blocks_stops_catch_up_for_over_half_of_the_time() {

@@ -125,9 +125,9 @@ impl Rhythm {
 
 #[cfg(test)]
 mod tests {
-    use rhizome_multicast::fixtures::{ME, at, neighbourhood};
 
     use super::*;
+    use crate::fixtures::{ME, at, neighbourhood};
 
     /// For how many milliseconds pulls stop after two blocks at this interval, of which the second `took` so long.
     fn stopped_ms(interval: u64, took: u64) -> u64 {

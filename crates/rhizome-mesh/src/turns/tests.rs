@@ -1,8 +1,6 @@
 //! The rule of the slack, among scripted blocks.
 
 use rhizome_multicast::backend::Ristretto;
-use rhizome_multicast::event::Recovered;
-use rhizome_multicast::fixtures::{self, ME, PRODUCER, at, config, identity};
 use rhizome_multicast::job::BlockId;
 use rhizome_multicast::multicast::Multicast;
 use rhizome_multicast::slot::SlotSet;
@@ -10,6 +8,8 @@ use rhizome_wire::header::Header;
 use rhizome_wire::names::Height;
 
 use super::*;
+use crate::event::Recovered;
+use crate::fixtures::{self, ME, PRODUCER, at, config, identity};
 
 struct Node {
     table: Table,

@@ -11,7 +11,7 @@ use super::groups::CheckedGroups;
 use super::restore::Restored;
 use super::types::Opened;
 use crate::backend::{Backend, Claim, Ristretto, Shape, Verdict};
-use crate::event::Block;
+use crate::block::Block;
 
 /// How many generations are verified together. Their pieces are all in memory meanwhile.
 const BATCH: usize = 32;

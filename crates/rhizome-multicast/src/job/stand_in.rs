@@ -13,7 +13,7 @@ use rhizome_wire::manifest::Manifest;
 use rhizome_wire::names::BlockName;
 
 use crate::backend::{Backend, Ristretto, Shape};
-use crate::event::Block;
+use crate::block::Block;
 
 impl Block {
     /// Signs the bytes of a block anew, with the key of a `stand_in`. This takes about as long as publishing them.

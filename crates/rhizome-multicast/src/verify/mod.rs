@@ -42,11 +42,11 @@ use self::inbox::Inbox;
 pub use self::inbox::Unverified;
 use self::strays::Strays;
 use crate::backend::{Backend, Shape};
-use crate::event::CutOff;
 use crate::job::{
     BlockId, Challenge, Commitments, LazyGenerators, Origin, SuspectRun, Suspects, Task,
 };
 use crate::neighbourhood::Neighbourhood;
+use crate::report::CutOff;
 use crate::slot::{Slot, SlotSet, Slots};
 use crate::transfer::{Assembly, Stage, Transfer};
 use crate::transfers::Transfers;

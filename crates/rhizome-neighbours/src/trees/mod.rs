@@ -49,9 +49,9 @@ use self::size::OwnLoad;
 pub use self::size::Size;
 pub use self::size::USUAL_TREE_DELAY_MS;
 pub use self::urgency::Urgency;
-use crate::config::Config;
 use crate::neighbours::Neighbours;
 use crate::score::Scores;
+use crate::settings::Settings;
 use crate::slot::{PerSlot, Slot, Slots};
 use crate::time::LIVE_FOR;
 
@@ -205,7 +205,7 @@ impl Trees {
     pub fn follow_block(
         &mut self,
         now: Time,
-        config: &Config,
+        config: &Settings,
         header: &Header,
         (producer, root): (PeerId, PeerId),
     ) -> bool {
@@ -257,7 +257,7 @@ impl Trees {
 
     /// Tends a producer's forest, or starts one in place of the stalest. Returns whether it was
     /// started.
-    fn tend(&mut self, now: Time, until: Time, config: &Config, id: ForestId) -> bool {
+    fn tend(&mut self, now: Time, until: Time, config: &Settings, id: ForestId) -> bool {
         let (producer, size) = id;
         if let Some((_, tended_until)) = self.forests.get_mut(&id) {
             *tended_until = until.max(*tended_until);
@@ -281,7 +281,7 @@ impl Trees {
     pub fn review(
         &mut self,
         now: Time,
-        config: &Config,
+        config: &Settings,
         neighbours: &Neighbours,
         (position, newest): (Option<Height>, Height),
         mut range: impl FnMut(PeerId) -> Option<Duration>,
@@ -409,7 +409,7 @@ mod tests {
 
     struct Node {
         around: Neighbourhood,
-        config: Config,
+        config: Settings,
         now: Time,
         rng: SmallRng,
     }

@@ -73,7 +73,7 @@ impl Backlog {
 
 #[cfg(test)]
 mod tests {
-    use rhizome_multicast::fixtures::conflict;
+    use rhizome_mesh::fixtures::conflict;
 
     use super::*;
 

@@ -1,7 +1,7 @@
 //! What becomes of the evidence that a store has kept.
 
+use rhizome_mesh::fixtures::conflict;
 use rhizome_mesh::{Conflict, EVIDENCE_PER_PRODUCER, SignedHeader};
-use rhizome_multicast::fixtures::conflict;
 
 use super::fake_disk::{Failure, FakeDisk, Survivors};
 use super::{TestBlock, delivered, open, story};

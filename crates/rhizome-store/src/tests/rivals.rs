@@ -84,7 +84,7 @@ fn a_height_that_came_only_by_hash_is_read_as_the_first_block_that_came_for_it()
 #[test]
 fn a_dispute_is_told_once_and_outlives_a_restart() {
     let (disk, store) = delivered([1]);
-    let conflict = rhizome_multicast::fixtures::conflict(1, 1, 0);
+    let conflict = rhizome_mesh::fixtures::conflict(1, 1, 0);
     let dispute = |store: &Store| store.record(|changes| changes.conflict(&conflict)).unwrap();
     dispute(&store);
     let store = open(&disk);

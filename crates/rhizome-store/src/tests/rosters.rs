@@ -1,7 +1,7 @@
 //! What a store knows of the last roster in force.
 
+use rhizome_mesh::fixtures::{conflict, identity};
 use rhizome_mesh::{Member, PeerId, Roster, Schedule};
-use rhizome_multicast::fixtures::{conflict, identity};
 
 use super::fake_disk::{Failure, Survivors};
 use super::{TestBlock, delivered, open};

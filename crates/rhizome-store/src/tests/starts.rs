@@ -98,7 +98,7 @@ fn no_power_loss_changes_the_outcome_of_a_migration() {
             store.save_epoch(b"seventh").unwrap();
             store.remember_skips(b"proven").unwrap();
         }
-        let case = rhizome_multicast::fixtures::conflict(1, 1, 0);
+        let case = rhizome_mesh::fixtures::conflict(1, 1, 0);
         let lines = case.headers().each_ref().map(|header| hex::encode(header.as_bytes()));
         old.replace("evidence/case", lines.join("\n").as_bytes()).unwrap();
         let outcome = |disk: &FakeDisk| {

@@ -12,7 +12,7 @@ use super::{TestBlock, delivered, story, try_open};
 use crate::{Disk, Segment, Store};
 
 static ROSTER: LazyLock<Roster> = LazyLock::new(|| roster(3));
-static CASE: LazyLock<Conflict> = LazyLock::new(|| rhizome_multicast::fixtures::conflict(1, 3, 0));
+static CASE: LazyLock<Conflict> = LazyLock::new(|| rhizome_mesh::fixtures::conflict(1, 3, 0));
 
 /// A call that the node repeats until it succeeds.
 type Step = fn(&Store) -> io::Result<()>;

@@ -47,8 +47,7 @@ use self::share::Share;
 pub use self::vote::{MAX_COMMITTEE, MAX_VOTE_LEN, Topic, Vote, VoteCounters, VoteError};
 pub use self::ways::Surroundings;
 use self::ways::{Cargo, Way, Ways};
-use crate::event::ReplyPath;
-use crate::messages::Direct;
+use crate::messages::{Direct, ReplyPath};
 
 const LANES: [Lane; 2] = [Lane::Small, Lane::Coded];
 /// The members' allowances for doubtful parts are together the uplink divided by this.

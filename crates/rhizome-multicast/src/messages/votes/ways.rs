@@ -17,9 +17,9 @@ use super::copies::{self, Seen};
 use super::packet::{HELLO_LEN, Label, MAX_NAMED, Packet, ShortKey};
 use super::relays::{Relays, ShortKeys, short_key};
 use super::whereabouts::{Tokens, Whereabouts};
-use crate::config::Config;
 use crate::messages::Messages;
 use crate::neighbourhood::Neighbourhood;
+use crate::settings::Settings;
 
 /// The most datagrams that wait for the socket. More are dropped, as the network might have.
 const MAX_QUEUED: usize = 4096;
@@ -28,7 +28,7 @@ const RELAYS_TRIED: usize = 4;
 
 /// What the votes need of the rest of the node.
 pub struct Surroundings<'a> {
-    pub config: &'a Config,
+    pub config: &'a Settings,
     pub around: &'a Neighbourhood,
     pub messages: &'a mut Messages,
     /// A member's listed addresses.

@@ -24,7 +24,7 @@ use rhizome_wire::wire::{RankReport, STRIPES};
 
 pub use self::generation::{Arrival, Generation};
 use crate::backend::{Backend, Shape, Undecodable};
-use crate::event::Block;
+use crate::block::Block;
 use crate::job::{BlockId, Challenge, CheckedGroups, Opened, Restore, Restored, Task, Ticket};
 use crate::time::{LIVE_FOR, ms};
 use crate::trees::{ForestId, Size, USUAL_TREE_DELAY_MS};

@@ -9,17 +9,17 @@ use rhizome_link::{DirectHead, Pacer, PeerId, Time, ip_overhead};
 use rhizome_overlay::{Identity, Member, MemberAddress, Role, Roster, Schedule};
 
 use super::super::{Surroundings, Vote, VoteError, Votes};
-use crate::config::Config;
 use crate::congestion::Congestion;
 use crate::fixtures::{at, config_among, identity, link, neighbourhood};
 use crate::messages::{MAX_VOTES_LEN, Messages};
 use crate::neighbourhood::Neighbourhood;
+use crate::settings::Settings;
 use crate::uplink::Uplink;
 
 pub const ONE_WAY_MS: u64 = 40;
 
 pub struct Node {
-    pub config: Config,
+    pub config: Settings,
     pub around: Neighbourhood,
     pub messages: Messages,
     pub votes: Votes,
@@ -90,7 +90,7 @@ impl Net {
         let members = public.roster.ids().map(entry).collect();
         let roster = Roster::new("test", 1500, 16 << 20, Schedule::Any, members).unwrap();
         let node = |id: PeerId| Node {
-            config: Config {
+            config: Settings {
                 identity: identity(id),
                 roster: roster.clone().into(),
                 ..public.clone()

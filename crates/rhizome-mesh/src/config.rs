@@ -4,15 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rhizome_codec::Format;
-use rhizome_link::{Offer, PeerId};
+use rhizome_link::PeerId;
+use rhizome_multicast::settings::{Settings, Tuning};
 use rhizome_overlay::{
-    FinalityError, Identity, MAX_NEIGHBOURS, MemberAddress, NoSchedule, OverlayTuning, Pin,
-    PublicKey, Roster, Standing, SuccessionError,
+    FinalityError, Identity, MAX_NEIGHBOURS, MemberAddress, NoSchedule, Pin, PublicKey, Roster,
+    Standing, SuccessionError,
 };
-use serde::{Deserialize, Serialize};
-
-use crate::preview::Preview;
 
 /// A node is ready once it has this many of the newest blocks.
 pub const READY_WINDOW: usize = 64;
@@ -98,78 +95,19 @@ pub enum ConfigError {
     Succession(#[from] SuccessionError),
 }
 
-/// What the lab varies, to tune a mechanism or to show what it is worth. Times are in milliseconds.
-/// Every other number is a constant of the component that uses it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Tuning {
-    /// How neighbours are chosen.
-    pub overlay: OverlayTuning,
-    /// The newest version of the protocol that it offers. A higher one plays a later release.
-    pub newest_protocol: u8,
-    /// The format in which it codes its own blocks, by number. It reads all. An older one plays an earlier release.
-    #[serde(with = "format_number")]
-    pub format: Format,
-    /// Whether blocks are pushed down trees at all. If not, everything is pulled.
-    pub push: bool,
-    /// For how many of the next producers trees are kept ready.
-    pub warm_producers: usize,
-    /// What a relay adds to a route, beyond the link's delay.
-    pub hop_ms: f32,
-    /// The shortest period of feedback, which a block has while it streams in.
-    pub feedback_ms: f32,
-    /// The most unverified pieces of one sender in a batch. It cannot be raised above 20.
-    pub verify_batch: usize,
-    /// A subscriber whose subtree has at most so many nodes is sent no piece of the compact format below full rank.
-    pub patient_subtree: u8,
-    // More parity buys time under heavy loss: at 1,000 Mbit/s and 30 % loss, a share of 17 % against 8 % cut the p99's
-    // excess over the physical limit from 192 to 143 ms, for 1.99 block sizes sent against 1.88 (simulated, 400 nodes).
-    // At 300 Mbit/s twice the parity was worth 10 ± 13 ms. It is off because a fixed share also costs those bytes where
-    // `lean` is judged. Set it to try fast lines with such loss. See journal/redundancy.md.
-    /// Parity generations for each source generation, if that is not to follow the loss.
-    pub parity_share: Option<f32>,
-    /// Whether the producer makes up for stripes that fail with more parity in the others.
-    pub on_demand_parity: bool,
-    /// Changes of behaviour that are not yet the default.
-    pub preview: Preview,
-}
-
-mod format_number {
-    use rhizome_codec::Format;
-    use serde::de::Error;
-    use serde::{Deserialize, Deserializer, Serializer};
-
-    pub fn serialize<S: Serializer>(format: &Format, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_u8(format.number())
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Format, D::Error> {
-        let number = u8::deserialize(deserializer)?;
-        Format::from_number(number)
-            .ok_or_else(|| Error::custom(format!("there is no block format {number}")))
-    }
-}
-
-impl Default for Tuning {
-    fn default() -> Self {
-        Tuning {
-            overlay: OverlayTuning::default(),
-            newest_protocol: Offer::CURRENT.newest,
-            format: Format::Compact,
-            push: true,
-            warm_producers: 5,
-            hop_ms: 9.0,
-            feedback_ms: 17.0,
-            verify_batch: 20,
-            patient_subtree: 1,
-            parity_share: None,
-            on_demand_parity: true,
-            preview: Preview::default(),
+impl Config {
+    /// The part that the multicast goes by.
+    pub(crate) fn settings(&self) -> Settings {
+        Settings {
+            identity: self.identity.clone(),
+            roster: Arc::clone(&self.roster),
+            pins: self.pins.clone(),
+            uplink_mbit: self.uplink_mbit,
+            downlink_mbit: self.downlink_mbit,
+            tuning: self.tuning,
         }
     }
-}
 
-impl Config {
     /// [`retain_seconds`](Self::retain_seconds), or its default.
     pub fn retain_for(&self) -> Duration {
         let default = default_retain_seconds(self.retain_blocks);
@@ -268,14 +206,7 @@ impl Config {
         self.publish_copies.min(self.possible_sources())
     }
 
-    /// The field elements in a usual piece, for estimates that do not know their block.
-    pub fn usual_width(&self) -> usize {
-        match self.tuning.format {
-            Format::Dense => self.roster.width(),
-            Format::Compact => *self.roster.widths().end(),
-        }
-    }
-
+    /// Whether the roster has no other producer than this node.
     pub fn is_sole_producer(&self) -> bool {
         matches!(*self.roster.producers(), [only] if self.roster.member(only).key == self.identity.key())
     }

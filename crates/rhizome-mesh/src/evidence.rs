@@ -3,11 +3,10 @@
 //! Two headers for the same bytes prove nothing: an honest producer that restarts and publishes its block
 //! again signs a new header, with another pace or parity.
 
+use rhizome_multicast::backend::Ristretto;
 use rhizome_overlay::{PublicKey, Roster};
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockHash, Height};
-
-use crate::backend::Ristretto;
 
 /// What a pair of headers proves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,85 +1,16 @@
 //! What the mesh asks of the disk and tells the rest of the node.
 
-use bytes::{Buf, BufMut, Bytes};
-pub use rhizome_congestion::Rates;
+use bytes::Bytes;
 use rhizome_link::Time;
+use rhizome_multicast::block::Block;
+use rhizome_multicast::messages::ReplyPath;
+use rhizome_multicast::report::{CutOff, Rates};
 use rhizome_overlay::PublicKey;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::Span;
-use serde::{Deserialize, Serialize};
 
 use crate::conflicts::Conflict;
-
-/// A whole block, with all that is needed to serve it to another node.
-#[derive(Clone, Debug)]
-pub struct Block {
-    /// The block's signed header.
-    pub header: SignedHeader,
-    /// One signed manifest for each source generation.
-    pub manifests: Vec<Bytes>,
-    /// The producer's generators, for nodes whose rosters lack them. They may be empty.
-    pub generators: Bytes,
-    /// The block's bytes, split anywhere.
-    pub chunks: Vec<Bytes>,
-}
-
-impl Block {
-    /// The block's bytes as one buffer. They are copied if there are several chunks.
-    pub fn bytes(&self) -> Bytes {
-        match &self.chunks[..] {
-            [whole] => whole.clone(),
-            chunks => chunks.concat().into(),
-        }
-    }
-
-    /// The block's height and hash.
-    pub fn name(&self) -> BlockName {
-        self.header.name()
-    }
-
-    /// All but the block's bytes, for a host that stores blocks itself: what the producer signed,
-    /// without which no other node could verify the pieces. That is about 3 % of a large block.
-    pub fn proof(&self) -> Vec<u8> {
-        let mut proof = Vec::new();
-        for part in [Bytes::copy_from_slice(self.header.as_bytes())].iter().chain(&self.trailer()) {
-            proof.put_u32(part.len() as u32);
-            proof.put_slice(part);
-        }
-        proof.extend(blake3::hash(&proof).as_bytes());
-        proof
-    }
-
-    /// Puts a block together from its [proof](Self::proof) and its bytes, unless either is damaged.
-    pub fn from_parts(proof: &[u8], bytes: Bytes) -> Option<Block> {
-        let (body, checksum) = proof.split_last_chunk::<32>()?;
-        let mut rest = Bytes::copy_from_slice(body);
-        let mut parts = std::iter::from_fn(|| {
-            let len = rest.try_get_u32().ok()? as usize;
-            (len <= rest.len()).then(|| rest.split_to(len))
-        });
-        let header = SignedHeader::parse(&parts.next()?).ok()?;
-        let is_intact = blake3::hash(body) == *checksum && BlockHash::of(&bytes) == header.hash();
-        is_intact.then(|| Block::from_trailer(header, parts.collect(), bytes))
-    }
-
-    /// What a store keeps of a block besides the header and the bytes: the manifests, then the
-    /// generators.
-    pub fn trailer(&self) -> Vec<Bytes> {
-        self.manifests.iter().chain([&self.generators]).cloned().collect()
-    }
-
-    /// Puts a block together from its [trailer](Self::trailer), which 0.2.0 wrote without generators.
-    pub fn from_trailer(header: SignedHeader, mut trailer: Vec<Bytes>, bytes: Bytes) -> Block {
-        let has_generators = trailer.len() > header.fields().geometry.sources();
-        let generators = trailer.pop_if(|_| has_generators).unwrap_or_default();
-        Block { header, manifests: trailer, generators, chunks: vec![bytes] }
-    }
-
-    pub fn is_whole(&self) -> bool {
-        self.manifests.len() == self.header.fields().geometry.sources()
-    }
-}
 
 /// The first bytes of a block that is still being built. The block may never be finished.
 #[derive(Clone, Debug)]
@@ -116,18 +47,6 @@ pub enum NoBlock {
     /// The node cannot tell. It was not ready, paused or busy with other searches, or the host has cancelled
     /// the block.
     Unknown,
-}
-
-/// A peer that was proven to have sent bad pieces, or a query or offer with a false signature.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CutOff {
-    /// The peer's Ed25519 key.
-    pub key: PublicKey,
-    /// What the peer did.
-    pub reason: String,
-    /// How many of the peer's pieces were being verified when one failed. The search stops at the
-    /// first bad one, so all of them count as bad.
-    pub bad_pieces: u32,
 }
 
 /// What a node's disk remembers when it starts.
@@ -348,19 +267,6 @@ pub struct Message {
     pub from: PublicKey,
     /// The bytes. Unless they came over a link, they may be a replay of earlier ones.
     pub bytes: Bytes,
+    /// The way back, for `Mesh::reply`.
     pub path: ReplyPath,
-}
-
-/// The way back to the sender of a [`Message`].
-#[derive(Clone, Copy, Debug)]
-pub enum ReplyPath {
-    Link,
-    Direct {
-        route: rhizome_link::Route,
-        ticket: u64,
-        /// The length of the request's frame, which the reply's may not exceed.
-        room: usize,
-    },
-    /// The message is itself the reply to a direct request.
-    None,
 }
