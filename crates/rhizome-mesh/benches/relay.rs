@@ -104,6 +104,7 @@ impl Net {
                 downlink_mbit: Some(300),
                 retain_blocks: 8,
                 retain_seconds: None,
+                openness: Default::default(),
                 publish_quorum: Some(1),
                 publish_copies: 0,
                 tuning: Tuning::default(),

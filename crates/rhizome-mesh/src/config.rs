@@ -7,8 +7,8 @@ use std::time::Duration;
 use rhizome_link::PeerId;
 use rhizome_multicast::settings::{Settings, Tuning};
 use rhizome_overlay::{
-    FinalityError, Identity, MAX_NEIGHBOURS, MemberAddress, NoSchedule, Pin, PublicKey, Roster,
-    Standing, SuccessionError,
+    FinalityError, Identity, MAX_NEIGHBOURS, MemberAddress, NoSchedule, Openness, Pin, PublicKey,
+    Roster, Standing, SuccessionError,
 };
 
 /// A node is ready once it has this many of the newest blocks.
@@ -47,6 +47,8 @@ pub struct Config {
     pub roster: Arc<Roster>,
     /// The peers that this node keeps a link with, whatever else happens. Each takes one of the 12 slots.
     pub pins: Vec<Pin>,
+    /// Whether it follows the network as a stranger, and how many strangers it serves. Each takes one of the slots too.
+    pub openness: Openness,
     /// A ceiling on the rate at which it sends. Below that it finds the rate itself.
     pub uplink_mbit: Option<u32>,
     /// A ceiling on the rate at which it lets its neighbours send to it, together.
@@ -70,7 +72,7 @@ pub struct Config {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConfigError {
     /// The node is not a member, and follows nobody.
-    #[error("the key {0} is not in the roster; a follower needs a `[[pin]]`")]
+    #[error("the key {0} is not in the roster; a follower needs a `[[pin]]`, or `bootstrap`")]
     NotInRoster(PublicKey),
     /// The node is a hidden member with no sentry.
     #[error("the roster has no address for this node, so it needs a `[[pin]]` of another member")]
@@ -81,6 +83,19 @@ pub enum ConfigError {
     /// A pin cannot be used.
     #[error("the pin of {0} is this node itself, or is there twice")]
     Pin(PublicKey),
+    /// The node cannot serve so many strangers.
+    #[error(
+        "`open_followers` is {wanted}, but this node can serve {most}: a member with an address has room for 4 and an open follower for 7, within the slots that pins leave; those relay to any number more"
+    )]
+    OpenFollowers {
+        /// The setting.
+        wanted: usize,
+        /// What the node has room for.
+        most: usize,
+    },
+    /// The public members cannot show an open follower that it is up to date.
+    #[error("open followers need a roster in which at least two members have an address")]
+    TooFewPublic,
     /// A setting that must be positive is not.
     #[error("{0} must be at least 1")]
     Zero(&'static str),
@@ -102,6 +117,7 @@ impl Config {
             identity: self.identity.clone(),
             roster: Arc::clone(&self.roster),
             pins: self.pins.clone(),
+            openness: self.openness.clone(),
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
             tuning: self.tuning,
@@ -176,7 +192,29 @@ impl Config {
             Standing::Hidden => {
                 pinned.filter(|&standing| standing != Standing::Follower).count().max(1)
             }
+            // One parent must do, since the witnesses' word does not depend on how many pass it on.
+            Standing::Follower if self.is_open_follower() => self.pins.len().max(1),
             Standing::Follower => self.pins.len(),
+        }
+    }
+
+    /// Whether this node is in no roster, and finds its neighbours by itself.
+    pub fn is_open_follower(&self) -> bool {
+        self.openness.bootstrap.is_some()
+            && self.openness.seeks(self.roster.standing_of(&self.identity.key()))
+    }
+
+    /// Whether this node can do as its [`openness`](Self::openness) says. A running node whose roster changes does what
+    /// it can.
+    pub fn check_openness(&self) -> Result<(), ConfigError> {
+        let standing = self.roster.standing_of(&self.identity.key());
+        let most = self.openness.most_guests(standing, self.pins.len());
+        match self.openness.followers.unwrap_or(0) {
+            wanted if wanted > most => Err(ConfigError::OpenFollowers { wanted, most }),
+            wanted if (wanted > 0 || self.is_open_follower()) && !self.roster.can_attest() => {
+                Err(ConfigError::TooFewPublic)
+            }
+            _ => Ok(()),
         }
     }
 
@@ -187,9 +225,10 @@ impl Config {
         pin.map_or(&member.address, |pin| &pin.address)
     }
 
-    /// The peers whose addresses this node may need: its pins, and if it is public the other members.
+    /// The peers whose addresses this node may need: its pins, and if it is public or an open follower the members.
     pub fn contacts(&self) -> impl Iterator<Item = (PeerId, &MemberAddress)> {
-        let is_public = self.roster.standing_of(&self.identity.key()) == Standing::Public;
+        let is_public = self.roster.standing_of(&self.identity.key()) == Standing::Public
+            || self.is_open_follower();
         let pinned = self.pins.iter().filter_map(|pin| self.roster.id(&pin.key));
         let peers: BTreeSet<_> = self.roster.ids().filter(|_| is_public).chain(pinned).collect();
         peers.into_iter().map(|peer| (peer, self.address(peer)))
@@ -236,7 +275,7 @@ impl Config {
                 return Err(ConfigError::TooManyPins(self.pins.len()));
             }
             Standing::Hidden if self.pins.is_empty() => return Err(ConfigError::NoSentry),
-            Standing::Follower if self.pins.is_empty() => {
+            Standing::Follower if self.pins.is_empty() && !self.is_open_follower() => {
                 return Err(ConfigError::NotInRoster(own));
             }
             _ => {}

@@ -11,12 +11,13 @@ use crate::conflicts::Conflict;
 
 /// The settings of a member among 16.
 pub fn config(me: PeerId) -> Config {
-    let Settings { identity, roster, pins, uplink_mbit, downlink_mbit, tuning } =
+    let Settings { identity, roster, pins, openness, uplink_mbit, downlink_mbit, tuning } =
         rhizome_multicast::fixtures::config(me);
     Config {
         identity,
         roster,
         pins,
+        openness,
         uplink_mbit,
         downlink_mbit,
         retain_blocks: 8,

@@ -21,6 +21,7 @@
 // Each group of modules uses only its own and those above it. `tests/layers.rs` allows no cycle.
 
 // Plain data.
+mod attestations;
 mod backlists;
 mod config;
 mod conflicts;
@@ -90,10 +91,11 @@ pub use rhizome_multicast::time;
 pub use rhizome_multicast::trees::Size;
 pub use rhizome_multicast::uplink::{Outgoing, Transmit};
 pub use rhizome_overlay::{
-    AddressError, ChangeKind, Edit, Finality, FinalityError, Genesis, Identity, KeyFileError,
-    Member, MemberAddress, MemberChange, MemberFault, MemberName, NameError, NoSchedule, Pin,
-    Place, Positions, PublicKey, Roster, RosterError, Schedule, SiftedEntry, SignerKey, SlotClock,
-    Standing, SuccessionError, Votes, WithoutPosition, WitnessSet,
+    AddressError, ChangeKind, Edit, FetchFault, Finality, FinalityError, Genesis, Identity,
+    KeyFileError, Member, MemberAddress, MemberChange, MemberFault, MemberName, NameError,
+    NoSchedule, Openness, Pin, Place, Positions, PublicKey, Roster, RosterDigest, RosterError,
+    RosterFetch, Schedule, SiftedEntry, SignerKey, SlotClock, Standing, SuccessionError, Votes,
+    WithoutPosition, WitnessSet,
 };
 pub use rhizome_wire::header::{Header, Hub, SignedHeader, Stream};
 pub use rhizome_wire::manifest::Manifest;

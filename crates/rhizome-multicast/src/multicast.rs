@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::rngs::{SmallRng, StdRng};
 use rand::{RngExt, SeedableRng};
 use rhizome_link::{Class, Offer, PeerId, QUIET, Route, Sending, Time, ip_overhead};
-use rhizome_overlay::{Overlay, PublicKey};
+use rhizome_overlay::{Overlay, PublicKey, Role};
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Advert, Frame, is_piece, may_wait, piece_wire_bytes};
 
@@ -20,6 +20,7 @@ use crate::messages::votes::Votes;
 use crate::messages::{Messages, ReplyPath};
 use crate::neighbourhood::Neighbourhood;
 use crate::output::{Output, Report};
+use crate::report::PeerStatus;
 use crate::report::{CutOff, Rates};
 use crate::run_buffer;
 use crate::sampler::Sampler;
@@ -92,6 +93,7 @@ impl<B: Backend> Multicast<B> {
         let around = Neighbourhood::new(me, roster.len(), tuning, scores, congestion);
         let mut overlay =
             Overlay::offering(offer, now, &config.identity, me, Arc::clone(roster), &known, seed)
+                .with_openness(now, &config.openness)
                 .with_pins(&config.pins)
                 .with_tuning(tuning.overlay)
                 .with_slack(tuning.preview.slack)
@@ -482,6 +484,12 @@ impl<B: Backend> Multicast<B> {
 
     /// Sends a member a message or a question, by the shortest way.
     pub fn ask(&mut self, now: Time, member: PeerId, frame: &Frame<'_>) {
+        // No member answers a stranger.
+        if self.overlay.is_open_follower()
+            && !self.overlay.role(member).is_some_and(Role::is_pinned)
+        {
+            return;
+        }
         self.keep_busy(now);
         let Multicast { messages, overlay, config, around, out, .. } = self;
         let to = (member, overlay.addresses(member));
@@ -492,6 +500,17 @@ impl<B: Backend> Multicast<B> {
     pub fn answer(&mut self, now: Time, to: (PeerId, ReplyPath), frame: &Frame<'_>) {
         let Multicast { messages, config, around, out, .. } = self;
         messages.reply(now, to, frame, config, around, &mut out.uplink);
+    }
+
+    /// Each neighbour, as an operator sees it.
+    pub fn peers(&self) -> Vec<PeerStatus> {
+        let mut all = self.around.statuses(&self.config.roster);
+        for (status, (_, neighbour)) in all.iter_mut().zip(self.around.neighbours.iter()) {
+            if let Some(link_key) = self.overlay.stranger_key(neighbour.id) {
+                status.key = PublicKey(link_key).to_string();
+            }
+        }
+        all
     }
 
     /// How long the uplink needs for what is queued.
@@ -527,6 +546,10 @@ impl<B: Backend> Multicast<B> {
             self.around.congestion.pacing_rate(),
             &self.around.neighbours,
         );
+        if let Some(guests) = self.config.openness.followers {
+            let rate = self.around.congestion.uplink_rate();
+            self.out.uplink.limit_guests(now, (rate, guests), &self.around.neighbours);
+        }
     }
 
     pub fn handle_advert(&mut self, now: Time, slot: Slot, advert: Advert) {

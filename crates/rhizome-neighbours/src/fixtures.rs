@@ -44,6 +44,7 @@ pub fn config_among(me: PeerId, count: u8) -> Settings {
         pins: Vec::new(),
         uplink_mbit: Some(300),
         downlink_mbit: Some(300),
+        openness: Default::default(),
         tuning: Tuning::default(),
     }
 }

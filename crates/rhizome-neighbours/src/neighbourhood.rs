@@ -82,6 +82,9 @@ impl Neighbourhood {
         binding_key: [u8; 32],
     ) -> Option<Slot> {
         let slot = self.neighbours.join(now, peer, link, binding_key, self.tuning.preview.slack)?;
+        if Roster::is_stranger(peer.0) {
+            self.scores.forget(peer.0);
+        }
         self.congestion.join(now, slot, &link);
         if !self.neighbours.get(slot)?.is_source() {
             self.congestion.disregard(slot);

@@ -88,6 +88,10 @@ struct Rations {
     questions: Budget,
     /// The answers to those.
     answers: Budget,
+    /// Each may cost forty hashes.
+    attestations: Budget,
+    /// All of a guest's frames together.
+    guest: Budget,
 }
 
 impl Default for Rations {
@@ -101,6 +105,8 @@ impl Default for Rations {
             polls: Budget::per_second(64, 64),
             questions: Budget::per_second(QUESTIONS, QUESTIONS),
             answers: Budget::per_second(2 * QUESTIONS, 2 * QUESTIONS),
+            attestations: Budget::per_second(200, 200),
+            guest: Budget::per_second(500, 250),
         }
     }
 }
@@ -108,7 +114,7 @@ impl Default for Rations {
 impl Neighbour {
     /// Whether anything may be taken from it or rest on its word. See [`Role::Follower`].
     pub fn is_source(&self) -> bool {
-        self.role != Role::Follower
+        !matches!(self.role, Role::Follower | Role::Guest)
     }
 
     /// Whether the neighbour has been silent for longer than loss explains. The link takes longer to time
@@ -209,14 +215,27 @@ impl Neighbours {
         self.get(slot).is_some_and(Neighbour::is_source)
     }
 
+    /// Whether one end of the link is a stranger to the other.
+    pub fn is_open(&self, slot: Slot) -> bool {
+        self.get(slot).is_some_and(|neighbour| neighbour.role.is_open())
+    }
+
     /// Whether a neighbour's frame is always read. A member's follower can only ask for things, and say what
-    /// it lacks.
+    /// it lacks. Nothing that rests on who its sender is passes on an open link.
     pub fn heeds(&self, slot: Slot, frame: &Frame<'_>) -> bool {
+        if self.is_open(slot)
+            && (frame.is_question()
+                || frame.is_answer()
+                || matches!(frame, Frame::Message(_) | Frame::Forward(_) | Frame::Vouchers(_)))
+        {
+            return false;
+        }
         self.is_source(slot)
             || frame.is_question()
             || matches!(
                 frame,
                 Frame::Feedback(_)
+                    | Frame::Challenge(_)
                     | Frame::Adverts(_)
                     | Frame::Inventory(_)
                     | Frame::Backlist(_)
@@ -357,8 +376,11 @@ impl Neighbours {
 
     /// Whether a neighbour's frame is within the ration for its kind. If so, it is counted.
     pub fn allow_frame(&mut self, now: Time, slot: Slot, frame: &Frame<'_>) -> bool {
-        let Some(Neighbour { rations, .. }) = self.slots.get_mut(slot) else { return false };
+        let Some(Neighbour { rations, role, .. }) = self.slots.get_mut(slot) else { return false };
         match frame {
+            _ if *role == Role::Guest && !rations.guest.take(now) => false,
+            Frame::AttestationRequest(_) | Frame::Attestation(..) => rations.polls.take(now),
+            Frame::Challenge(_) | Frame::Attestations(_) => rations.attestations.take(now),
             Frame::Feedback(_) => rations.feedback.take(now),
             Frame::Header { .. } => rations.headers.take(now),
             Frame::Offer { .. } | Frame::Generators(..) => rations.offers.take(now),

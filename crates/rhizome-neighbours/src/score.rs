@@ -271,6 +271,15 @@ impl Scores {
         self.cut_off_keys.insert(roster.member(peer).key);
     }
 
+    /// Cuts off a stranger, until its id is dealt to [another](Self::forget). The overlay remembers its key.
+    pub fn cut_off_stranger(&mut self, peer: PeerId) {
+        self.by_peer.entry(peer).or_default().is_cut_off = true;
+    }
+
+    pub fn forget(&mut self, peer: PeerId) {
+        self.by_peer.remove(&peer);
+    }
+
     /// Lifts a key's cut-off. Returns the key's id, if it ever had one.
     pub fn lift_cut_off(&mut self, roster: &Roster, key: &PublicKey) -> Option<PeerId> {
         self.cut_off_keys.remove(key);

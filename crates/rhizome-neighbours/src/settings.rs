@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rhizome_codec::Format;
 use rhizome_link::Offer;
-use rhizome_overlay::{Identity, OverlayTuning, Pin, Roster};
+use rhizome_overlay::{Identity, Openness, OverlayTuning, Pin, Roster};
 use serde::{Deserialize, Serialize};
 
 use crate::preview::Preview;
@@ -15,6 +15,7 @@ pub struct Settings {
     pub identity: Identity,
     pub roster: Arc<Roster>,
     pub pins: Vec<Pin>,
+    pub openness: Openness,
     pub uplink_mbit: Option<u32>,
     pub downlink_mbit: Option<u32>,
     pub tuning: Tuning,

@@ -12,7 +12,7 @@ pub fn in_mbit(bits_per_s: u64) -> f32 {
 /// One neighbour.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerStatus {
-    /// The neighbour's Ed25519 key, in hex.
+    /// The neighbour's Ed25519 key, in hex. A stranger has shown only its link key, which stands here.
     pub key: String,
     /// The neighbour's name in the roster.
     #[serde(default, skip_serializing_if = "Option::is_none")]

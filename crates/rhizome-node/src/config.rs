@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, fs};
 
-use rhizome_mesh::{Identity, Judge, MemberAddress, Pin, Roster, Schedule, Standing, Tuning};
+use rhizome_mesh::{
+    Identity, Judge, MemberAddress, Openness, Pin, Roster, RosterDigest, Schedule, Standing, Tuning,
+};
 use rhizome_transport::{DEFAULT_PORT, TransportConfig, own_entry};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -28,8 +30,17 @@ const DEFAULT_RETAIN_BLOCKS: usize = 128;
 pub struct Settings {
     /// The node's key file.
     pub key: PathBuf,
-    /// The network's roster file.
+    /// The network's roster file. It is empty if `roster_digest` stands in for it.
+    #[serde(default, skip_serializing_if = "is_empty")]
     pub roster: PathBuf,
+    /// The roster to [fetch](Self::fetch) from the nodes in `bootstrap`.
+    pub roster_digest: Option<RosterDigest>,
+    /// With this, a node that is not in the roster is an open follower, and starts its search for parents here.
+    pub bootstrap: Option<Vec<MemberAddress>>,
+    // This lets anybody follow the chain with no operator's consent. It is off at members because each stranger takes a
+    // slot and a share of the uplink. Set it at those that are to serve the public. See journal/open-followers.md.
+    /// How many followers the node serves that nobody has pinned. By default none, or 7 at an open follower.
+    pub open_followers: Option<usize>,
     /// See [`Config::data_dir`].
     pub data_dir: PathBuf,
     /// See [`Config::listen`]. By default the node's address in the roster. If that has names or
@@ -80,6 +91,10 @@ pub struct Settings {
     pub file: Option<PathBuf>,
 }
 
+fn is_empty(path: &Path) -> bool {
+    path.as_os_str().is_empty()
+}
+
 /// Everything that a node needs to start.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -96,6 +111,8 @@ pub struct Config {
     /// The peers that the node keeps a link with, whatever else happens. They are the only
     /// neighbours of a follower, or of a member that has no address in the roster.
     pub pins: Vec<Pin>,
+    /// Whether the node follows the network as a stranger, and how many strangers it serves.
+    pub openness: Openness,
     /// The file that [`Node::reload`](crate::Node::reload) reads.
     pub roster_file: Option<PathBuf>,
     /// Whether `roster` is that file's, or one that a client [gave](crate::Node::give_roster).
@@ -180,9 +197,13 @@ impl Settings {
             let line = 1 + before.filter(|&byte| byte == b'\n').count();
             ConfigError::Syntax(path.into(), format!("line {line}: {}", error.message()))
         })?;
+        settings.check_roster_source().map_err(|why| ConfigError::Syntax(path.into(), why))?;
         let Self { key, roster, data_dir, api_token_file, signer, .. } = &mut settings;
         let socket = signer.as_mut().map(|signer| &mut signer.path);
-        for relative in [key, roster, data_dir].into_iter().chain(api_token_file).chain(socket) {
+        let roster = Some(roster).filter(|roster| !is_empty(roster));
+        for relative in
+            [key, data_dir].into_iter().chain(roster).chain(api_token_file).chain(socket)
+        {
             *relative = path.parent().unwrap_or(path).join(&*relative);
         }
         Ok(Self { file: Some(path.into()), ..settings })
@@ -190,17 +211,21 @@ impl Settings {
 
     /// Reads the key, the roster and the token, fills in the defaults and checks the whole.
     pub fn resolve(self) -> Result<Config, ConfigError> {
-        let files = RosterFiles { file: self.roster.clone(), data_dir: self.data_dir.clone() };
+        let files = RosterFiles { file: self.roster_file()?, data_dir: self.data_dir.clone() };
         let (identity, (roster, roster_source)) = (self.identity()?, files.read_as_any_user()?);
-        let usual_api = self.usual_api()?;
-        let default = Config::with_pins(identity, Arc::new(roster), self.data_dir, self.pins)?;
+        let (usual_api, openness) = (self.usual_api()?, self.openness());
+        let usual = TransportConfig::new(identity, roster);
+        let default = Config::with_transport(
+            TransportConfig { pins: self.pins, openness, ..usual },
+            self.data_dir,
+        )?;
         let listen = self.listen.unwrap_or(default.listen);
         let api = match default.roster.standing_of(&default.identity.key()) {
             Standing::Public => default.api.address,
             Standing::Hidden | Standing::Follower => default_api_address(&listen.into()),
         };
         let config = Config {
-            roster_file: Some(self.roster),
+            roster_file: Some(files.file),
             roster_source,
             signer: self.signer.map(|signer| Arc::new(signer) as _),
             pins_file: self.file,
@@ -239,9 +264,9 @@ impl Settings {
 }
 
 impl Config {
-    /// Reads a settings file and the files that it names.
+    /// Reads a settings file and the files that it names, and [fetches](Settings::fetch) a roster that it names by digest.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
-        Settings::read(path)?.resolve()
+        Settings::read(path)?.fetch()?.resolve()
     }
 
     /// What a start would do with the data directory. It writes nothing, and is safe beside a
@@ -325,6 +350,7 @@ impl Config {
     pub fn for_transport(&self) -> TransportConfig {
         TransportConfig {
             pins: self.pins.clone(),
+            openness: self.openness.clone(),
             listen: Some(self.listen),
             offload: self.offload,
             uplink_mbit: self.uplink_mbit,
@@ -358,11 +384,26 @@ impl Config {
         data_dir: impl Into<PathBuf>,
         pins: Vec<Pin>,
     ) -> Result<Self, ConfigError> {
-        let member = own_entry(&identity, &roster)?;
-        let address = member.map(|member| member.address.clone()).unwrap_or_default();
         let usual = TransportConfig { pins, ..TransportConfig::new(identity, roster) };
+        Self::with_transport(usual, data_dir.into())
+    }
+
+    /// The defaults for an open follower, which starts its search for parents at these addresses.
+    pub fn with_bootstrap(
+        identity: Identity,
+        roster: Arc<Roster>,
+        data_dir: impl Into<PathBuf>,
+        bootstrap: Vec<SocketAddr>,
+    ) -> Result<Self, ConfigError> {
+        let openness = Openness { bootstrap: Some(bootstrap), followers: None };
+        let usual = TransportConfig { openness, ..TransportConfig::new(identity, roster) };
+        Self::with_transport(usual, data_dir.into())
+    }
+
+    fn with_transport(usual: TransportConfig, data_dir: PathBuf) -> Result<Self, ConfigError> {
+        let member = own_entry(&usual.identity, &usual.roster)?;
+        let address = member.map(|member| member.address.clone()).unwrap_or_default();
         usual.check()?;
-        let data_dir = data_dir.into();
         let (address, own_token) =
             (default_api_address(&address), TokenFile::in_data_dir(&data_dir));
         Ok(Self {
@@ -388,6 +429,7 @@ impl Config {
             identity: usual.identity,
             roster: usual.roster,
             pins: usual.pins,
+            openness: usual.openness,
         })
     }
 

@@ -123,6 +123,17 @@ pub enum ConfigError {
     /// The roster file was refused.
     #[error("{0}: {1}")]
     Roster(PathBuf, RosterError),
+    /// The roster that `roster_digest` names has yet to be [fetched](crate::Settings::fetch).
+    #[error(
+        "the node has yet to fetch the roster that `roster_digest` names, which it does at its start"
+    )]
+    NotFetched,
+    /// No node in `bootstrap` has supplied that roster.
+    #[error(transparent)]
+    Bootstrap(#[from] rhizome_transport::BootstrapError),
+    /// That roster cannot be saved.
+    #[error("cannot save the fetched roster in {0}: {1}")]
+    Fetched(PathBuf, OpenError),
     /// The roster that a client gave is damaged or unreadable.
     #[error(
         "cannot read {0}, the roster that a client last gave this node: {1}; put the present roster in the roster file, and delete this one"

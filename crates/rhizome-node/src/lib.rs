@@ -32,6 +32,7 @@
 mod api;
 mod archive;
 mod beginning;
+mod bootstrap;
 mod chain;
 mod config;
 mod confirmability;
@@ -78,9 +79,9 @@ pub use rhizome_mesh::votes::{MAX_COMMITTEE, MAX_VOTE_LEN, Topic, Vote, VoteErro
 pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, ChangeKind, Edit, EpochStatus, Equivocation,
     EvidenceError, Finality, Genesis, Header, Height, Identity, Judge, LeadersError, MAX_LEADERS,
-    Member, MemberAddress, MemberChange, MemberFault, MemberName, NameError, PeerStatus, Pin,
-    Positions, PublicKey, Roster, RosterError, Schedule, SiftedEntry, SignedHeader, SignerKey,
-    SlotClock, Standing, WitnessSet,
+    Member, MemberAddress, MemberChange, MemberFault, MemberName, NameError, Openness, PeerStatus,
+    Pin, Positions, PublicKey, Roster, RosterDigest, RosterError, Schedule, SiftedEntry,
+    SignedHeader, SignerKey, SlotClock, Standing, WitnessSet,
 };
 use rhizome_store as store;
 pub use rhizome_trace::Trace;

@@ -16,7 +16,9 @@ pub use identity::{Identity, KeyFileError, Signatures};
 pub use link_proof::LinkProof;
 pub use names::PublicKey;
 pub use overlay::{
-    Beacon, Change, DialReason, MAX_NEIGHBOURS, Overlay, OverlayTuning, Pin, Role, eligible, lot,
+    Beacon, Change, DialReason, FetchFault, MAX_NEIGHBOURS, MAX_REFERRALS, Openness, Overlay,
+    OverlayTuning, Pin, Referral, Reply, Request, Role, RosterDigest, RosterFetch, Welcome,
+    eligible, lot,
 };
 pub use roster::{
     AddressError, ChangeKind, Committee, Digest, Edit, Finality, FinalityError, Genesis, Keepers,

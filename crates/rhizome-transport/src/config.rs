@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
 
-use rhizome_mesh::{Identity, Judge, Member, MemberAddress, Pin, Roster, Tuning};
+use rhizome_mesh::{Identity, Judge, Member, MemberAddress, Openness, Pin, Roster, Tuning};
 use rhizome_net::is_own;
 
 use crate::{Archive, ConfigError, Signer, cut_offs};
@@ -30,6 +30,10 @@ pub struct TransportConfig {
     /// The peers that the node keeps a link with, whatever else happens. They are the only
     /// neighbours of a follower, or of a member that has no address in the roster.
     pub pins: Vec<Pin>,
+    // This lets anybody follow the chain with no operator's consent. It is off because each stranger takes a slot and a
+    // share of the uplink. Turn it on at members that are to serve the public. See journal/open-followers.md.
+    /// Whether the node follows the network as a stranger, and how many strangers it serves.
+    pub openness: Openness,
     /// The UDP address to bind, if not that of the roster.
     pub listen: Option<SocketAddr>,
     /// Whether the kernel and the network card may segment and join runs of datagrams, which saves CPU. A link whose
@@ -95,6 +99,7 @@ impl TransportConfig {
             identity,
             roster,
             pins: Vec::new(),
+            openness: Openness::default(),
             listen: None,
             offload: true,
             uplink_mbit: None,
@@ -128,7 +133,8 @@ impl TransportConfig {
                 return Err(ConfigError::OutOfRange { name, value, allowed });
             }
         }
-        Ok(self.for_mesh().validate().map(drop)?)
+        self.for_mesh().validate()?;
+        Ok(self.for_mesh().check_openness()?)
     }
 
     /// What the protocol's state machine is told of these settings.
@@ -137,6 +143,7 @@ impl TransportConfig {
             identity: self.identity.clone(),
             roster: Arc::clone(&self.roster),
             pins: self.pins.clone(),
+            openness: self.openness.clone(),
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
             retain_blocks: self.retain_blocks,

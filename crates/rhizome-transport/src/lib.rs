@@ -16,6 +16,7 @@
 //! jobs itself, within an [`Allowance`](rhizome_mesh::Allowance).
 
 mod archive;
+mod bootstrap;
 mod config;
 mod cut_offs;
 mod error;
@@ -34,6 +35,7 @@ mod transport;
 mod votes;
 
 pub use archive::Archive;
+pub use bootstrap::{BootstrapError, fetch_roster, look_up};
 pub use config::{DEFAULT_PORT, TransportConfig, own_entry};
 pub use error::{
     ConfigError, FetchError, NotReady, PublishError, ReloadError, StartError, Stopped,
@@ -46,9 +48,9 @@ pub use rhizome_mesh::votes::{MAX_COMMITTEE, MAX_VOTE_LEN, Topic, Vote, VoteErro
 pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, ChangeKind, Edit, EpochStatus, Equivocation,
     EvidenceError, Finality, Genesis, Header, Height, Identity, Judge, LeadersError, MAX_LEADERS,
-    Member, MemberAddress, MemberChange, MemberFault, MemberName, NameError, PeerStatus, Pin,
-    Positions, PublicKey, Roster, RosterError, Schedule, SiftedEntry, SignedHeader, SignerKey,
-    SlotClock, Standing, WitnessSet,
+    Member, MemberAddress, MemberChange, MemberFault, MemberName, NameError, Openness, PeerStatus,
+    Pin, Positions, PublicKey, Roster, RosterDigest, RosterError, Schedule, SiftedEntry,
+    SignedHeader, SignerKey, SlotClock, Standing, WitnessSet,
 };
 pub use rhizome_net::SmallBuffers;
 pub use rhizome_trace::Trace;

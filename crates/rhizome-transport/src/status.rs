@@ -26,6 +26,9 @@ pub struct Status {
     pub network: String,
     /// The digest of the node's roster. Nodes that hold the same roster show the same.
     pub roster: String,
+    /// The whole hash, of which `roster` is the start. As a `roster_digest` it is beyond any forger.
+    #[serde(default)]
+    pub roster_hash: String,
     /// Why the roster that the node was last given was refused, if it was.
     pub roster_error: Option<String>,
     /// How many members the node's roster has.
@@ -198,6 +201,7 @@ impl Status {
             name: roster.name_of(&key).cloned(),
             network: roster.network().to_owned(),
             roster: roster.digest(),
+            roster_hash: hex::encode(roster.hash()),
             roster_error: driver.roster_error.clone(),
             members: roster.len(),
             public_members: roster.public_len(),

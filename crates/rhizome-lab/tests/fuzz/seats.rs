@@ -68,6 +68,7 @@ impl Star {
             downlink_mbit: Some(300),
             retain_blocks: 128,
             retain_seconds: None,
+            openness: Default::default(),
             publish_quorum: Some(0),
             publish_copies: 0,
             tuning: Default::default(),

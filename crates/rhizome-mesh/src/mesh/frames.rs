@@ -96,6 +96,10 @@ impl<B: Backend> Mesh<B> {
                 self.skip_survey.handle_names(peer, &names);
                 self.inquiries.handle_names(peer, &names);
             }
+            Frame::AttestationRequest(request) => {
+                self.handle_attestation_request(now, from, request)
+            }
+            Frame::Attestation(root, signed) => self.handle_attestation(now, peer, root, signed),
             Frame::RollCall => self.multicast.answer(now, from, &Frame::Post(self.epochs.post())),
             Frame::Post(post) => self.epochs.handle_post(now, key, post),
             Frame::EpochRequest { epoch, page } => {
@@ -156,12 +160,13 @@ impl<B: Backend> Mesh<B> {
         let from = Sender { slot, id: peer };
         let neighbours = &self.multicast.around.neighbours;
         let is_heeded = neighbours.heeds(slot, &frame)
-            || self.searches.heeds_follower(
-                now,
-                (slot, &frame),
-                &self.multicast.transfers,
-                neighbours,
-            );
+            || !neighbours.is_open(slot)
+                && self.searches.heeds_follower(
+                    now,
+                    (slot, &frame),
+                    &self.multicast.transfers,
+                    neighbours,
+                );
         match frame {
             _ if !is_heeded => {}
             Frame::Header { .. } | Frame::Manifest { .. }
@@ -208,6 +213,12 @@ impl<B: Backend> Mesh<B> {
                 }
             }
             Frame::Vouchers(vouchers) => self.handle_vouchers(now, from, vouchers),
+            Frame::Challenge(challenge) => {
+                if let Some(relay) = &mut self.strangers.relay {
+                    relay.handle_challenge(slot, challenge);
+                }
+            }
+            Frame::Attestations(attestations) => self.handle_attestations(now, from, attestations),
             Frame::BulletinRequest(request) => {
                 let (roster, uplink) = (&self.config.roster, &mut self.multicast.out.uplink);
                 self.bulletins.handle_request(now, from, &request, roster, uplink);
@@ -228,6 +239,8 @@ impl<B: Backend> Mesh<B> {
             Frame::Message(_)
             | Frame::Poll(_)
             | Frame::PollAnswer(_)
+            | Frame::AttestationRequest(_)
+            | Frame::Attestation(..)
             | Frame::RollCall
             | Frame::Post(_)
             | Frame::EpochRequest { .. }

@@ -14,6 +14,7 @@ mod position;
 mod publishing;
 mod readiness;
 mod send_times;
+mod strangers;
 mod streaming;
 mod votes;
 mod witnesses;
@@ -32,6 +33,7 @@ use rhizome_multicast::uplink::{Outgoing, Transmit};
 use rhizome_trace::{Decision, Quantity, Stage};
 use rhizome_wire::names::Height;
 
+use crate::attestations::Relay;
 use crate::bulletins::Bulletins;
 use crate::canvass::Canvasses;
 use crate::comparisons::Comparisons;
@@ -78,6 +80,7 @@ pub struct Mesh<B: Backend> {
     loads: Loads,
     producer: Producer<B>,
     searches: Searches,
+    strangers: strangers::Strangers,
     /// What the witnesses say of blocks that searches do not find.
     denials: Canvasses,
     /// See [`Self::set_highest_signed`].
@@ -116,6 +119,10 @@ impl<B: Backend> Mesh<B> {
             loads: Loads::default(),
             producer: Producer::new(config.identity.clone(), &seed, &recovered.segments),
             searches: Searches::default(),
+            strangers: strangers::Strangers::new(
+                (config.openness != Default::default())
+                    .then(|| Relay::new(&seed, config.roster.network_id())),
+            ),
             denials: Canvasses::for_denials(),
             highest_signed: None,
             events: VecDeque::new(),
@@ -239,6 +246,7 @@ impl<B: Backend> Mesh<B> {
             self.review_catch_up(now);
             self.review_epoch(now);
             self.review_polls(now);
+            self.review_strangers(now);
             self.review_skips(now);
             self.review_inquiries(now);
             self.review_searches(now);

@@ -149,6 +149,7 @@ impl<B: Backend> Mesh<B> {
         }
         let has_only_followers = self.config.possible_sources() == 0;
         self.multicast.around.congestion.set_heeds_all(has_only_followers);
+        self.strangers.handle_roster();
         self.bulletins.handle_roster(&self.config.roster);
         let disowned = self.table.set_roster(now, &mut self.multicast);
         self.gate.handle_roster(&self.table);
@@ -209,7 +210,7 @@ impl<B: Backend> Mesh<B> {
 
     /// Each neighbour.
     pub fn peers(&self) -> Vec<PeerStatus> {
-        self.multicast.around.statuses(&self.config.roster)
+        self.multicast.peers()
     }
 
     /// The flight recorder.

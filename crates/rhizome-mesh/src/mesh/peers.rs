@@ -5,7 +5,7 @@ use rhizome_multicast::backend::Backend;
 use rhizome_multicast::multicast::Multicast;
 use rhizome_multicast::report::CutOff;
 use rhizome_multicast::score::Observation;
-use rhizome_overlay::{Change, PublicKey};
+use rhizome_overlay::{Change, PublicKey, Roster};
 use rhizome_wire::wire::Frame;
 
 use super::Mesh;
@@ -15,12 +15,18 @@ impl<B: Backend> Mesh<B> {
     #[inline]
     pub(super) fn follow_overlay(&mut self, now: Time) {
         while let Some(change) = self.multicast.overlay.poll_change() {
+            let (Change::Joined(peer) | Change::Left(peer)) = change;
             match change {
-                Change::Joined(peer) => self.neighbour_joined(now, peer),
-                Change::Left(peer) => self.neighbour_left(now, peer),
+                Change::Joined(_) => self.neighbour_joined(now, peer),
+                Change::Left(_) => self.neighbour_left(now, peer),
             }
-            let keys =
-                self.multicast.overlay.neighbours().map(|id| self.config.roster.member(id).key);
+            // Strangers must not make a node write to its disk.
+            if Roster::is_stranger(peer) {
+                continue;
+            }
+            let members =
+                self.multicast.overlay.neighbours().filter(|&id| !Roster::is_stranger(id));
+            let keys = members.map(|id| self.config.roster.member(id).key);
             self.events.push_back(Event::Neighbours(keys.collect()));
         }
     }
@@ -41,6 +47,9 @@ impl<B: Backend> Mesh<B> {
         self.disputes.join(slot);
         self.loads.join(slot);
         self.searches.join(slot);
+        if let Some(relay) = self.strangers.relay.as_mut().filter(|_| role.is_open()) {
+            relay.join(slot);
+        }
         self.refresh_links(now);
         self.multicast
             .transfers
@@ -58,6 +67,9 @@ impl<B: Backend> Mesh<B> {
         self.searches.leave(slot);
         self.disputes.leave(slot);
         self.gate.leave(slot);
+        if let Some(relay) = &mut self.strangers.relay {
+            relay.leave(slot);
+        }
         self.multicast
             .transfers
             .iter_mut()
@@ -119,9 +131,14 @@ impl<B: Backend> Mesh<B> {
 
     /// Cuts a peer off for good, on the proof that `record` names.
     pub(super) fn cut_off(&mut self, now: Time, peer: PeerId, record: CutOff) {
-        if !self.multicast.around.scores.is_cut_off(peer) {
+        if self.multicast.around.scores.is_cut_off(peer) {
+            return;
+        }
+        self.multicast.out.counters.cut_offs += 1;
+        if Roster::is_stranger(peer) {
+            self.cut_off_stranger(now, peer);
+        } else {
             self.ban(now, peer);
-            self.multicast.out.counters.cut_offs += 1;
             self.events.push_back(Event::CutOff(record));
         }
     }
@@ -166,6 +183,7 @@ impl<B: Backend> Mesh<B> {
     /// The neighbours whose messages this node hears, each with whether it has fallen silent.
     pub fn sources(&self, now: Time) -> impl Iterator<Item = (PublicKey, bool)> + Clone {
         let sources = self.multicast.around.neighbours.sources().map(|(_, neighbour)| neighbour);
+        let sources = sources.filter(|source| !source.role.is_open());
         sources.map(move |source| (self.config.roster.member(source.id).key, source.is_silent(now)))
     }
 }

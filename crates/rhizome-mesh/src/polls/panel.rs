@@ -9,6 +9,7 @@ use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Digest, Phase, Post};
 
 use super::sample::Sample;
+use crate::attestations::Attesters;
 use crate::config::Config;
 
 /// Of a list of so many, more store each block than a majority needs to meet.
@@ -34,7 +35,8 @@ impl<'a> Office<'a> {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Kind {
-    /// Over half of the weight must agree, or a quorum for a denial, and be in office in this epoch.
+    /// Over half of the weight must agree, or a quorum for a denial, and be in office in this epoch. An open follower
+    /// knows no epoch, and names the [office](Attesters::office) in its place.
     Epoch(Digest),
     /// Over half of the weight must agree. The node follows no epochs, and its roster or its pins give the members.
     Filed,
@@ -71,7 +73,11 @@ impl Panel {
             0 => roster.next_in_office(height.0).any(|producer| producer == me),
             _ => roster.standing(me) == Standing::Public,
         };
-        if !is_root {
+        if config.is_open_follower() {
+            let Attesters { office, set } = Attesters::of(roster, office.witnesses);
+            let is_host = roster.finality() == Finality::Host;
+            Panel::new(if is_host { Kind::Sample } else { Kind::Epoch(office) }, set, config)
+        } else if !is_root {
             Panel::of_pins(config, around)
         } else if roster.finality() == Finality::Host {
             let set = match roster.public_len() {
@@ -105,7 +111,7 @@ impl Panel {
 
     /// Whether this node polls the witnesses itself, and the roster has too many members for all to be those.
     pub fn is_drawn(&self, config: &Config, height: Height) -> bool {
-        !self.is_second_hand() && config.roster.draws_seats(height.0)
+        !self.is_second_hand() && !config.is_open_follower() && config.roster.draws_seats(height.0)
     }
 
     /// Whether this node has a vote with this post.

@@ -37,12 +37,23 @@ pub enum Role {
     /// serves it last and trusts none of its reports. It takes from it only a block that the host has
     /// asked for by hash, and that no member supplies.
     Follower,
+    /// The neighbour is a stranger in one of this member's slots for those. It is served like a follower, within a fixed
+    /// share of the uplink, and nothing is ever taken from it.
+    Guest,
+    /// This node is an open follower, and the neighbour is its parent or its guest. Blocks flow both ways, but the
+    /// neighbour's word is no vote.
+    Open,
 }
 
 impl Role {
     /// Whether the operator pinned the neighbour.
     pub fn is_pinned(self) -> bool {
-        self != Role::Matched
+        matches!(self, Role::Pinned | Role::Follower)
+    }
+
+    /// Whether one end of the link is a stranger to the other.
+    pub fn is_open(self) -> bool {
+        matches!(self, Role::Guest | Role::Open)
     }
 }
 
@@ -53,7 +64,7 @@ pub(super) struct Neighbours {
     missing: Vec<PeerId>,
     /// Our dials in progress.
     dials: Vec<(PeerId, DialReason)>,
-    /// How many slots the pins leave. All counts here are of these, and leave pinned peers out.
+    /// How many slots the pins and strangers leave. All counts here are of these, and leave pinned peers out.
     slots: usize,
     /// At most a `Left` for each neighbour last reported, and a `Joined` for each present one.
     changes: VecDeque<Change>,
@@ -99,7 +110,7 @@ impl Neighbours {
     }
 
     fn matched(&self) -> impl Iterator<Item = PeerId> {
-        self.all().filter(|&(_, role)| !role.is_pinned()).map(|(peer, _)| peer)
+        self.all().filter(|&(_, role)| role == Role::Matched).map(|(peer, _)| peer)
     }
 
     /// The pinned ones too.

@@ -131,6 +131,11 @@ impl Pins {
             .find(|&peer| roster.member(peer).link_key == *link_key)
     }
 
+    /// Whether a pinned peer has this link key, banned or not.
+    pub fn has_link_key(&self, roster: &Roster, link_key: &[u8; 32]) -> bool {
+        self.peers().any(|peer| roster.member(peer).link_key == *link_key)
+    }
+
     /// Where a peer is, if its pin says so.
     pub fn addresses(&self, peer: PeerId) -> Option<Addresses> {
         self.0.iter().find(|pinned| pinned.peer == peer)?.addresses

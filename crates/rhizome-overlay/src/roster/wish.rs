@@ -52,7 +52,12 @@ impl Roster {
     /// Whether the members can form an epoch. They cannot if some are hidden and under two are public, since
     /// then no set of witnesses could all reach each other. Under [`Finality::Host`] they do not.
     pub fn has_epochs(&self) -> bool {
-        self.finality == Finality::Witnesses && self.public_len() >= self.len().min(2)
+        self.finality == Finality::Witnesses && self.can_attest()
+    }
+
+    /// Whether the public members can speak for all, which they cannot if some are hidden and under two are public.
+    pub fn can_attest(&self) -> bool {
+        self.public_len() >= self.len().min(2)
     }
 
     /// The members that have an address.

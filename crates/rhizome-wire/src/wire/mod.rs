@@ -3,6 +3,7 @@
 //! None is acknowledged. Each says how things stand, so it can be lost, repeated or overtaken.
 
 mod advert;
+mod attestations;
 mod bulletin;
 mod bundle;
 mod canvass;
@@ -24,6 +25,9 @@ use bytes::{Buf, BufMut, TryGetError};
 use rhizome_codec::payload_len;
 
 pub use advert::{Advert, Advertised, MAX_ADVERTS, STRIPES};
+pub use attestations::{
+    Attestation, AttestationRequest, Attestations, Challenge, MAX_STEPS, Scope, Step, Token,
+};
 pub use bulletin::{Bulletin, BulletinRequest};
 pub use bundle::{Bundle, frames_in};
 pub use canvass::{Canvass, Tallies, Tally};
@@ -69,6 +73,10 @@ const BUNDLE: u8 = 0x29;
 const CANVASS: u8 = 0x2e;
 const TALLIES: u8 = 0x2f;
 const VOUCHERS: u8 = 0x30;
+const ATTESTATION_REQUEST: u8 = 0x36;
+const ATTESTATION: u8 = 0x37;
+const CHALLENGE: u8 = 0x3a;
+const ATTESTATIONS: u8 = 0x3b;
 const CONFLICT: u8 = 0x38;
 const CONFLICT_HEARD: u8 = 0x39;
 const DOUBT: u8 = 0x41;
@@ -96,7 +104,15 @@ pub fn may_wait(payload: &[u8]) -> bool {
     frames_in(payload).all(|frame| {
         matches!(
             frame.first(),
-            None | Some(&(ADVERT | INVENTORY | BACKLIST | FINGERPRINTS | VOUCHERS))
+            None | Some(
+                &(ADVERT
+                    | INVENTORY
+                    | BACKLIST
+                    | FINGERPRINTS
+                    | VOUCHERS
+                    | CHALLENGE
+                    | ATTESTATIONS)
+            )
         )
     })
 }
@@ -193,6 +209,14 @@ pub enum Frame<'a> {
     PollAnswer(PollAnswer),
     /// What witnesses have signed of the blocks that they hold.
     Vouchers(Vouchers),
+    /// Asks a witness to sign what it holds.
+    AttestationRequest(AttestationRequest),
+    /// What the sender holds, signed with the request's root.
+    Attestation(Token, Attestation),
+    /// An open follower's token.
+    Challenge(Challenge),
+    /// Witnesses' attestations, for an open follower.
+    Attestations(Attestations),
     /// Asks for the receiver's post.
     RollCall,
     /// Where the sender stands among the epochs.
@@ -279,6 +303,10 @@ impl<'a> Frame<'a> {
             POLL => Frame::Poll(Poll::parse(rest)?),
             POLL_ANSWER => Frame::PollAnswer(PollAnswer::parse(rest)?),
             VOUCHERS => Frame::Vouchers(Vouchers::parse(rest)?),
+            ATTESTATION_REQUEST => Frame::AttestationRequest(AttestationRequest::parse(rest)?),
+            ATTESTATION => Frame::Attestation(take(rest)?, Attestation::parse(rest)?),
+            CHALLENGE => Frame::Challenge(Challenge::parse(rest)?),
+            ATTESTATIONS => Frame::Attestations(Attestations::parse(rest)?),
             ROLL_CALL => {
                 take::<{ Post::LEN }>(rest)?;
                 Frame::RollCall
@@ -375,6 +403,23 @@ impl<'a> Frame<'a> {
                 out.put_u8(VOUCHERS);
                 vouchers.write(out);
             }
+            Frame::AttestationRequest(request) => {
+                out.put_u8(ATTESTATION_REQUEST);
+                request.write(out);
+            }
+            Frame::Attestation(root, attestation) => {
+                out.put_u8(ATTESTATION);
+                out.put_slice(root);
+                attestation.write(out);
+            }
+            Frame::Challenge(challenge) => {
+                out.put_u8(CHALLENGE);
+                challenge.write(out);
+            }
+            Frame::Attestations(attestations) => {
+                out.put_u8(ATTESTATIONS);
+                attestations.write(out);
+            }
             Frame::RollCall => {
                 out.put_u8(ROLL_CALL);
                 out.put_bytes(0, Post::LEN);
@@ -461,6 +506,7 @@ impl<'a> Frame<'a> {
         matches!(
             self,
             Frame::Poll(_)
+                | Frame::AttestationRequest(_)
                 | Frame::RollCall
                 | Frame::EpochRequest { .. }
                 | Frame::NamesRequest(_)
@@ -473,6 +519,7 @@ impl<'a> Frame<'a> {
         matches!(
             self,
             Frame::PollAnswer(_)
+                | Frame::Attestation(..)
                 | Frame::Post(_)
                 | Frame::EpochPage { .. }
                 | Frame::Names(_)

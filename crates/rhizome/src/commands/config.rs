@@ -47,7 +47,10 @@ enum Action {
 
 pub fn run(Args { action: Action::Check { options, disown } }: Args) -> anyhow::Result<ExitCode> {
     let given = options.settings()?;
-    let config = given.clone().resolve()?;
+    let config = match given.clone().resolve() {
+        Err(ConfigError::NotFetched) => return check_before_fetch(&given),
+        config => config?,
+    };
     let roster = &config.roster;
     let is_producer =
         roster.find(&config.identity.key()).is_some_and(|id| roster.member(id).producer);
@@ -129,6 +132,14 @@ pub fn run(Args { action: Action::Check { options, disown } }: Args) -> anyhow::
     Ok(ExitCode::SUCCESS)
 }
 
+/// Checks what needs no roster. It sends nothing.
+fn check_before_fetch(given: &Settings) -> anyhow::Result<ExitCode> {
+    given.check_without_roster()?;
+    writeln!(stdout(), "# An open follower, which fetches its roster at its first start.")?;
+    write!(stdout(), "{}", toml::to_string(given)?)?;
+    Ok(ExitCode::SUCCESS)
+}
+
 fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Result<Vec<String>> {
     let mut mesh = config.for_transport().for_mesh();
     let standing = mesh.validate().map(|me| mesh.roster.standing(me))?;
@@ -142,7 +153,10 @@ fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Res
     }
     if standing == Standing::Public && config.pins.len() > USUAL_PINS {
         warnings.push(format!("over {USUAL_PINS} pins leave it few of its 12 slots for the mesh"));
-    } else if standing != Standing::Public && mesh.possible_sources() < 2 {
+    } else if standing != Standing::Public
+        && mesh.possible_sources() < 2
+        && !mesh.is_open_follower()
+    {
         warnings
             .push("it has one source of blocks, and stops whenever that does; pin another".into());
     }

@@ -86,7 +86,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 async fn serve(args: Args, log: Arc<Log>) -> anyhow::Result<ExitCode> {
     // A large roster takes a while to check. A reload that is asked for meanwhile follows the start.
     let hangup = signal(SignalKind::hangup())?;
-    let config = args.options.clone().settings()?.resolve()?;
+    let config = args.options.clone().settings()?.fetch()?.resolve()?;
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // A limit on file size is then an error that the node reports, and does not end it.

@@ -38,6 +38,7 @@ mod membership;
 mod messages;
 mod monitoring;
 mod network;
+mod open_followers;
 mod openapi;
 mod overlapping;
 mod paths;

@@ -152,6 +152,7 @@ impl Net {
             downlink_mbit: ceiling.or(Some(self.setup.mbit)),
             retain_blocks: self.setup.retain_blocks,
             retain_seconds: None,
+            openness: Default::default(),
             ..config(node, &self.roster)
         };
         if let Some(format) = self.setup.format {

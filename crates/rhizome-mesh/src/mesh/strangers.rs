@@ -1,0 +1,180 @@
+//! The [attestations](crate::attestations) that witnesses sign, members gather and open followers go by.
+
+use rhizome_link::{Budget, PeerId, Time};
+use rhizome_multicast::backend::Backend;
+use rhizome_multicast::messages::ReplyPath;
+use rhizome_multicast::slot::Sender;
+use rhizome_overlay::{Roster, Standing};
+use rhizome_wire::wire::{
+    Attestation, AttestationRequest, Attestations, Digest, Frame, Phase, Poll, PollAnswer, Post,
+    Token,
+};
+
+use super::Mesh;
+use crate::attestations::{Attesters, Relay};
+use crate::polls::Holdings;
+
+pub(super) struct Strangers {
+    /// Only at a node that is open to strangers.
+    pub relay: Option<Box<Relay>>,
+    /// As of the roster in force and the witnesses with this digest. A public lot takes a hash for each member.
+    attesters: Option<(Digest, Attesters)>,
+    /// As a witness. Each member with guests asks for one signature a second.
+    signatures: Budget,
+}
+
+impl Strangers {
+    pub fn new(relay: Option<Relay>) -> Strangers {
+        let signatures = Budget::per_second(1000, 200);
+        Strangers { relay: relay.map(Box::new), attesters: None, signatures }
+    }
+
+    pub fn handle_roster(&mut self) {
+        self.attesters = None;
+    }
+}
+
+impl<B: Backend> Mesh<B> {
+    fn attesters(&mut self) -> &Attesters {
+        let (witnesses, known) = (self.epochs.office().witnesses, &mut self.strangers.attesters);
+        let digest = witnesses.digest();
+        known.take_if(|(of, _)| *of != digest);
+        &known.get_or_insert_with(|| (digest, Attesters::of(self.table.roster(), witnesses))).1
+    }
+
+    pub(super) fn review_strangers(&mut self, now: Time) {
+        let Some(mut relay) = self.strangers.relay.take_if(|relay| relay.has_peers()) else {
+            return;
+        };
+        relay.set_attesters(self.attesters());
+        let me = self.multicast.around.me;
+        if self.config.is_open_follower() {
+            for (peer, challenge) in
+                relay.poll_challenges(now, me, &self.multicast.around.neighbours)
+            {
+                self.multicast.out.uplink.queue_rider(peer, &challenge);
+            }
+            if !self.polls.is_stale(now) {
+                self.multicast.overlay.record_up_to_date(now);
+            }
+        } else {
+            for (key, request) in relay.poll_requests(now, me, &self.multicast.around.neighbours) {
+                let Some(witness) = self.roster().find(&key) else { continue };
+                if witness != me {
+                    self.multicast.ask(now, witness, &Frame::AttestationRequest(request));
+                } else if let Some(own) = self.attest(now, me, request) {
+                    let _ = relay.handle_answer::<B>(now, &key, request.root, own);
+                }
+            }
+        }
+        for (peer, frame) in relay.poll_attestations(now, &self.multicast.around.neighbours) {
+            self.multicast.out.uplink.queue_control(peer, &frame);
+        }
+        self.strangers.relay = Some(relay);
+    }
+
+    pub(super) fn handle_attestation_request(
+        &mut self,
+        now: Time,
+        from: (PeerId, ReplyPath),
+        request: AttestationRequest,
+    ) {
+        if self.roster().standing(from.0) == Standing::Public
+            && let Some(attestation) = self.attest(now, from.0, request)
+        {
+            self.multicast.answer(now, from, &Frame::Attestation(request.root, attestation));
+        }
+    }
+
+    /// This node's signed answer, if it is one of those that the request names, and has a vote.
+    fn attest(
+        &mut self,
+        now: Time,
+        from: PeerId,
+        request: AttestationRequest,
+    ) -> Option<Attestation> {
+        let AttestationRequest { office, root, room } = request;
+        let (post, me) = (self.epochs.post(), self.config.identity.key());
+        let has_vote = post.is_in_office() || post.phase == Phase::Diskless;
+        let attesters = self.attesters();
+        let seat = attesters.seat_of(&me).filter(|_| has_vote && attesters.office == office)?;
+        if !self.roster().can_attest() || !self.strangers.signatures.take(now) {
+            return None;
+        }
+        let poll = Poll {
+            stamp: 0,
+            hops: 0,
+            max_age: Default::default(),
+            is_for_denial: false,
+            wants_clock: false,
+            room,
+        };
+        let own = (post, self.epochs.is_granted(), self.epochs.closed());
+        let PollAnswer { is_settled, is_cut, has_leap, needs, floor, held, used, .. } =
+            self.polls.handle_poll(now, (from, poll), own, &self.table);
+        let signature = [0; 64];
+        let unsigned =
+            Attestation { seat, is_settled, is_cut, has_leap, needs, floor, held, used, signature };
+        let scope = (&self.roster().network_id(), &office, &root);
+        Some(unsigned.signed::<B>(&self.config.identity, scope))
+    }
+
+    pub(super) fn handle_attestation(
+        &mut self,
+        now: Time,
+        from: PeerId,
+        root: Token,
+        attestation: Attestation,
+    ) {
+        let key = self.roster().member(from).key;
+        if self.roster().standing(self.multicast.around.me) == Standing::Public
+            && let Some(relay) = &mut self.strangers.relay
+            && relay.handle_answer::<B>(now, &key, root, attestation).is_err()
+        {
+            self.cut_off_forger(now, from);
+        }
+    }
+
+    pub(super) fn handle_attestations(&mut self, now: Time, from: Sender, frame: Attestations) {
+        // The roster may have changed since the last upkeep, and the polls' panel with it.
+        let office = self.attesters().office;
+        let Some(relay) = self.strangers.relay.as_mut().filter(|_| office == frame.office) else {
+            return;
+        };
+        let Ok(news) = relay.handle_attestations::<B>(now, from.slot, frame) else {
+            return self.cut_off_forger(now, from.id);
+        };
+        let own = Holdings { table: &self.table, gate: &self.gate };
+        for (key, as_of, attestation) in news {
+            let Attestation { is_settled, is_cut, has_leap, needs, floor, held, used, .. } =
+                attestation;
+            let wish = self.epochs.filed_wish();
+            let answer = PollAnswer {
+                stamp: self.polls.stamp(as_of),
+                post: Post { phase: Phase::Established, epoch: office, wish, ..Post::default() },
+                is_settled,
+                is_cut,
+                is_firm: true,
+                is_granted: true,
+                has_leap,
+                age: Default::default(),
+                clock: None,
+                floor,
+                needs,
+                held,
+                used,
+            };
+            if let Some(witness) = self.table.roster().find(&key) {
+                self.polls.handle_answer(now, witness, &answer, &own);
+            }
+        }
+    }
+
+    /// Cuts off a stranger on the strangers' own list, which is not saved.
+    pub(super) fn cut_off_stranger(&mut self, now: Time, peer: PeerId) {
+        debug_assert!(Roster::is_stranger(peer));
+        self.multicast.around.scores.cut_off_stranger(peer);
+        self.multicast.overlay.ban(now, peer);
+        self.follow_overlay(now);
+    }
+}
