@@ -3,15 +3,13 @@
 //! Invariant: each answer is charged to the neighbour that asked, so that questions cannot fill the uplink.
 
 use rhizome_link::Time;
+use rhizome_multicast::Links;
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::neighbourhood::Neighbourhood;
-use rhizome_multicast::slot::{Sender, Slot};
-use rhizome_multicast::transfer::{queue_feedback, ranks_at_rest};
+use rhizome_multicast::slot::Sender;
 use rhizome_multicast::transfers::Transfers;
-use rhizome_multicast::uplink::Uplink;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockHash, Height};
-use rhizome_wire::wire::{Feedback, Frame, Name, Names, NamesRequest, Phase, Post, Tag};
+use rhizome_wire::wire::{Feedback, Frame, Name, Names, NamesRequest, Phase, Post};
 
 use crate::limits::Limits;
 use crate::table::{Entry, Role, Table};
@@ -22,14 +20,14 @@ pub fn headers<B: Backend>(
     to: Sender,
     heights: &[Height],
     (table, transfers): (&Table, &Transfers<B>),
-    uplink: &mut Uplink,
+    links: &mut Links<'_>,
 ) {
     for &height in heights {
         if let Some(entry) = table.listed(height)
-            && uplink.allow_header(now, to.slot)
+            && links.allow_header(now, to.slot)
         {
             let age = entry.block(transfers).and_then(|block| block.announced_age(now));
-            uplink.queue_control(to.id, &Frame::Header { age, header: entry.header.as_bytes() });
+            links.send(to.id, &Frame::Header { age, header: entry.header.as_bytes() });
         }
     }
 }
@@ -146,76 +144,20 @@ pub fn feedback<'a, B: Backend>(
     from: Sender,
     feedback: &Feedback,
     (table, transfers): (&'a Table, &Transfers<B>),
-    around: &Neighbourhood,
-    uplink: &mut Uplink,
+
+    links: &mut Links<'_>,
 ) -> Option<&'a SignedHeader> {
     let entry = table.listed(feedback.height)?;
     let (header, role, is_held) = (&entry.header, entry.role, entry.is_held());
-    let geometry = header.fields().geometry;
     if header.tag() != feedback.tag {
         // The neighbour has another header for this height. Send it this node's, so that it has
         // evidence of the conflict.
-        headers(now, from, &[feedback.height], (table, transfers), uplink);
+        headers(now, from, &[feedback.height], (table, transfers), links);
     } else if role == Role::Cancelled && feedback.reports.iter().any(|report| report.is_requested())
     {
-        cancellation(now, from.slot, header, around, uplink);
-    } else if is_held && feedback.generations().end <= geometry.generations() {
-        let reports = feedback.generations().zip(&feedback.reports);
-        let mut sources = reports.filter(|&(generation, _)| generation < geometry.sources());
-        if sources
-            .clone()
-            .any(|(generation, report)| !report.is_complete(geometry.pieces(generation)))
-        {
-            ranks(now, from.slot, header, true, around, uplink);
-        }
-        return sources.any(|(_, report)| report.is_requested()).then_some(header);
+        links.decline(now, from.slot, header);
+    } else if is_held {
+        return links.answer_feedback(now, from.slot, header, feedback).then_some(header);
     }
     None
-}
-
-/// Tells a neighbour that this node wants nothing of a block. Zero ranks would not do, since a neighbour
-/// pushes a climbing generation for as long as it hears rank 0.
-pub fn cancellation(
-    now: Time,
-    slot: Slot,
-    header: &SignedHeader,
-    around: &Neighbourhood,
-    uplink: &mut Uplink,
-) {
-    decline(now, slot, (header.height(), header.tag()), around, uplink);
-}
-
-/// Like [`cancellation`], for a header that cannot be read.
-pub fn decline(
-    now: Time,
-    slot: Slot,
-    (height, tag): (Height, Tag),
-    around: &Neighbourhood,
-    uplink: &mut Uplink,
-) {
-    if let Some(to) = around.neighbours.get(slot)
-        && uplink.allow_reply(now, slot)
-    {
-        let feedback = Feedback::cancellation(height, tag, to.accounted_through(now) as u32);
-        uplink.queue_control(to.id, &Frame::Feedback(feedback));
-    }
-}
-
-/// Sends a neighbour full ranks if the block `is_held`, and otherwise zero ranks with no request,
-/// which stops the neighbour from pushing.
-pub fn ranks(
-    now: Time,
-    slot: Slot,
-    header: &SignedHeader,
-    is_held: bool,
-    around: &Neighbourhood,
-    uplink: &mut Uplink,
-) {
-    if let Some(to) = around.neighbours.get(slot)
-        && uplink.allow_reply(now, slot)
-    {
-        let backlog =
-            uplink.backlog(header.fields().geometry.width(), around.congestion.uplink_rate());
-        queue_feedback(now, uplink, to, header, backlog, false, &ranks_at_rest(header, is_held));
-    }
 }

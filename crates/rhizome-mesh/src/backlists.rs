@@ -13,10 +13,9 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use rhizome_link::Time;
-use rhizome_multicast::neighbours::Neighbours;
+use rhizome_multicast::Links;
 use rhizome_multicast::slot::{Slot, Slots};
 use rhizome_multicast::time::REPEAT_EVERY;
-use rhizome_multicast::uplink::Uplink;
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Backlist, Frame, Inventory, MAX_ASKED, find};
 
@@ -120,8 +119,7 @@ impl Backlists {
         &mut self,
         now: Time,
         heights_from: impl FnOnce(Height) -> I,
-        neighbours: &Neighbours,
-        uplink: &mut Uplink,
+        links: &mut Links<'_>,
     ) {
         if now < self.send_at {
             return;
@@ -132,7 +130,7 @@ impl Backlists {
             last => (last.plus(1), now + REPEAT_EVERY),
         };
         let frame = Frame::Backlist(page);
-        neighbours.iter().for_each(|(_, neighbour)| uplink.queue_control(neighbour.id, &frame));
+        links.send_to_all(&frame);
     }
 
     /// Draws a few heights `above` one, whose headers to ask a neighbour for, so that neighbours share the work.

@@ -14,11 +14,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_link::{Budget, Time};
+use rhizome_multicast::Links;
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::neighbours::Neighbours;
 use rhizome_multicast::slot::{Sender, Slot, Slots};
 use rhizome_multicast::time::{REPEAT_EVERY, SAVE_EVERY};
-use rhizome_multicast::uplink::Uplink;
 use rhizome_overlay::{Committee, Positions, PublicKey, Roster, WitnessSet};
 use rhizome_wire::names::Height;
 use rhizome_wire::spans::{self, Span};
@@ -130,7 +129,7 @@ impl Bulletins {
         from: Sender,
         request: &BulletinRequest,
         roster: &Roster,
-        uplink: &mut Uplink,
+        links: &mut Links<'_>,
     ) {
         if !self.rations.get_mut(from.slot).is_some_and(|link| link.answers.take(now)) {
             return;
@@ -157,7 +156,7 @@ impl Bulletins {
             let frame: Vec<_> = std::iter::from_fn(|| newer.next_if(&mut fits).cloned()).collect();
             let Some(last) = frame.last() else { break };
             self.answered_up_to = last.keeper();
-            uplink.queue_control(from.id, &Frame::Bulletins(frame));
+            links.send(from.id, &Frame::Bulletins(frame));
         }
     }
 
@@ -168,8 +167,7 @@ impl Bulletins {
         now: Time,
         config: &Config,
         (position, newest): (&Position, Height),
-        neighbours: &Neighbours,
-        uplink: &mut Uplink,
+        links: &mut Links<'_>,
     ) -> Vec<Span> {
         let (roster, keepers) = (&config.roster, config.roster.keepers());
         let is_led = roster.positions() == Positions::Given || position.has_host();
@@ -178,10 +176,10 @@ impl Bulletins {
         }
         if let Some(bulletin) = self.sign::<B>(now, config, position) {
             let frame = Frame::Bulletins(vec![bulletin]);
-            neighbours.iter().for_each(|(_, neighbour)| uplink.queue_control(neighbour.id, &frame));
+            links.send_to_all(&frame);
         }
         if now >= self.ask_at {
-            self.ask(now, roster, neighbours, uplink);
+            self.ask(now, roster, links);
         }
         let up_to = |height: Height| {
             keepers.committees().partition_point(|it| *it.heights.start() <= height.0)
@@ -274,15 +272,16 @@ impl Bulletins {
         Some(bulletin)
     }
 
-    fn ask(&mut self, now: Time, roster: &Roster, neighbours: &Neighbours, uplink: &mut Uplink) {
-        let turn = self.requests_sent.checked_rem(neighbours.sources().count());
-        let Some((_, neighbour)) = turn.and_then(|turn| neighbours.sources().nth(turn)) else {
+    fn ask(&mut self, now: Time, roster: &Roster, links: &mut Links<'_>) {
+        let turn = self.requests_sent.checked_rem(links.neighbours.sources().count());
+        let Some((_, neighbour)) = turn.and_then(|turn| links.neighbours.sources().nth(turn))
+        else {
             return;
         };
         let keepers = roster.keepers();
         let numbers = keepers.keys().iter().map(|keeper| self.number(keeper));
         let request = BulletinRequest::fitting(keepers.digest(), numbers, FRAME_BYTES);
-        uplink.queue_control(neighbour.id, &Frame::BulletinRequest(request));
+        links.send(neighbour.id, &Frame::BulletinRequest(request));
         (self.ask_at, self.requests_sent) =
             (now + REPEAT_EVERY, self.requests_sent.wrapping_add(1));
     }
@@ -303,10 +302,11 @@ mod tests {
     use std::sync::Arc;
 
     use rhizome_link::PeerId;
+    use rhizome_multicast::multicast::Multicast;
     use rhizome_overlay::{Keepers, Member, Schedule};
 
     use super::*;
-    use crate::fixtures::{ME, at, config, identity, neighbourhood, peer};
+    use crate::fixtures::{ME, at, config, identity, multicast, peer, sent};
     use crate::table::Table;
     use crate::{Recovered, Ristretto};
 
@@ -315,7 +315,7 @@ mod tests {
         bulletins: Bulletins,
         config: Config,
         table: Table,
-        uplink: Uplink,
+        multicast: Multicast<Ristretto>,
     }
 
     impl Node {
@@ -330,7 +330,12 @@ mod tests {
             let table = Table::new(at(0), &Recovered::default(), &config);
             let mut bulletins = Bulletins::default();
             bulletins.join(0);
-            Node { bulletins, config, table, uplink: Uplink::new(1) }
+            Node {
+                bulletins,
+                config,
+                table,
+                multicast: multicast(crate::fixtures::config(ME), &[10]),
+            }
         }
 
         fn signed(&self, keeper: u32, number: u32, spans: &[(u64, u64)]) -> Bulletin {
@@ -345,26 +350,30 @@ mod tests {
         }
 
         fn upkeep(&mut self, ms: u64) -> Vec<Span> {
-            let Node { bulletins, config, table, uplink } = self;
-            let neighbours = neighbourhood(ME, &[10]).neighbours;
+            let Node { bulletins, config, table, multicast } = self;
             bulletins.handle_upkeep::<Ristretto>(
                 at(ms),
                 config,
                 (table.position(), Height::ZERO),
-                &neighbours,
-                uplink,
+                &mut multicast.links(),
             )
         }
 
         fn answer(&mut self, ms: u64, request: &BulletinRequest) -> Vec<Bulletin> {
             let (from, roster) = (Sender { slot: 0, id: peer(0) }, &self.config.roster);
-            self.bulletins.handle_request(at(ms), from, request, roster, &mut self.uplink);
+            self.bulletins.handle_request(
+                at(ms),
+                from,
+                request,
+                roster,
+                &mut self.multicast.links(),
+            );
             self.sent()
         }
 
         fn sent(&mut self) -> Vec<Bulletin> {
-            let frames = std::iter::from_fn(|| self.uplink.poll_control());
-            let bulletins = frames.flat_map(|sent| match Frame::parse(&sent.frames).unwrap() {
+            let frames = sent(&mut self.multicast).into_iter();
+            let bulletins = frames.flat_map(|sent| match Frame::parse(&sent).unwrap() {
                 Frame::Bulletins(bulletins) => bulletins,
                 _ => Vec::new(),
             });

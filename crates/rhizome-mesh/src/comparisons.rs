@@ -7,12 +7,11 @@
 
 use std::time::Duration;
 
-use rand::Rng;
 use rand::seq::IteratorRandom;
 use rhizome_link::Time;
-use rhizome_multicast::neighbours::{Neighbour, Neighbours};
+use rhizome_multicast::Links;
+use rhizome_multicast::neighbours::Neighbour;
 use rhizome_multicast::slot::Sender;
-use rhizome_multicast::uplink::Uplink;
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::wire::{Fingerprint, Frame, MAX_ASKED};
 
@@ -37,24 +36,23 @@ impl Comparisons {
         &mut self,
         now: Time,
         (table, disputes): (&Table, &Disputes),
-        neighbours: &Neighbours,
-        uplink: &mut Uplink,
-        rng: &mut impl Rng,
+        links: &mut Links<'_>,
     ) {
         if now < self.send_at || table.newest().is_none() {
             return;
         }
         self.send_at = now + SEND_EVERY;
-        let Some((_, to)) = neighbours.iter().choose(rng) else { return };
-        let listed = table.newest_first().map(|entry| entry.header.name()).sample(rng, MAX_ASKED);
-        let mut names = disputes.rivals(table).sample(rng, EXTRA_PLACES);
+        let Some((_, to)) = links.neighbours.iter().choose(links.rng) else { return };
+        let listed =
+            table.newest_first().map(|entry| entry.header.name()).sample(links.rng, MAX_ASKED);
+        let mut names = disputes.rivals(table).sample(links.rng, EXTRA_PLACES);
         names.extend(self.next_pruned(table.floor(), disputes));
         // A sample's order is not random, so those that find no place must not always be the last.
         let first = self.frames_sent.checked_rem(listed.len()).unwrap_or(0);
         names.extend(listed[first..].iter().chain(&listed[..first]).take(MAX_ASKED - names.len()));
         self.frames_sent = self.frames_sent.wrapping_add(1);
         let fingerprints = names.iter().map(|name| (name.height, fingerprint(to, name.hash)));
-        uplink.queue_control(to.id, &Frame::Fingerprints(fingerprints.collect()));
+        links.send(to.id, &Frame::Fingerprints(fingerprints.collect()));
     }
 
     fn next_pruned(&mut self, floor: Height, disputes: &Disputes) -> Vec<BlockName> {
@@ -72,10 +70,10 @@ pub fn handle_fingerprints(
     from: Sender,
     fingerprints: &[(Height, Fingerprint)],
     (table, disputes): (&Table, &Disputes),
-    neighbours: &Neighbours,
-    uplink: &mut Uplink,
+    links: &mut Links<'_>,
 ) {
-    let Some(sender) = neighbours.get(from.slot).filter(|_| uplink.allow_reply(now, from.slot))
+    let Some(sender) =
+        links.neighbours.get(from.slot).filter(|_| links.allow_reply(now, from.slot))
     else {
         return;
     };
@@ -87,12 +85,12 @@ pub fn handle_fingerprints(
         };
         if let Some(entry) = table.listed(height) {
             heights.extend((entry.dispute < Dispute::Rival).then_some(height));
-        } else if uplink.allow_reply(now, from.slot) {
-            uplink.queue_control(from.id, &Frame::Header { age: None, header: ours.as_bytes() });
+        } else if links.allow_reply(now, from.slot) {
+            links.send(from.id, &Frame::Header { age: None, header: ours.as_bytes() });
         }
     }
     if !heights.is_empty() {
-        uplink.queue_control(from.id, &Frame::HeaderRequest(heights));
+        links.send(from.id, &Frame::HeaderRequest(heights));
     }
 }
 

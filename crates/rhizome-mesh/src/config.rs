@@ -121,6 +121,7 @@ impl Config {
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
             tuning: self.tuning,
+            has_only_followers: self.possible_sources() == 0,
         }
     }
 

@@ -14,10 +14,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_link::{Budget, Time};
+use rhizome_multicast::Links;
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::neighbours::Neighbours;
 use rhizome_multicast::slot::{Slot, Slots};
-use rhizome_multicast::uplink::Uplink;
 use rhizome_overlay::PublicKey;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockName, Height};
@@ -185,13 +184,7 @@ impl Disputes {
         self.links.remove(slot);
     }
 
-    pub fn handle_upkeep(
-        &mut self,
-        now: Time,
-        floor: Height,
-        neighbours: &Neighbours,
-        uplink: &mut Uplink,
-    ) {
+    pub fn handle_upkeep(&mut self, now: Time, floor: Height, links: &mut Links<'_>) {
         if now < self.tell_at {
             return;
         }
@@ -201,13 +194,13 @@ impl Disputes {
         }
         let oldest = self.delivered.keys().next();
         self.conflicts.prune(oldest.map_or(floor, |oldest| oldest.below().min(floor)));
-        for (slot, neighbour) in neighbours.iter() {
+        for (slot, neighbour) in links.neighbours.iter() {
             let Some(Link { untold, .. }) = self.links.get_mut(slot) else { continue };
             untold.retain(|name| self.conflicts.get(name).is_some());
             let newest = untold.iter().rev().take(TOLD_AT_ONCE);
             for conflict in newest.filter_map(|name| self.conflicts.get(name)) {
                 let headers = conflict.headers().each_ref().map(SignedHeader::as_bytes);
-                uplink.queue_control(neighbour.id, &Frame::Conflict(headers));
+                links.send(neighbour.id, &Frame::Conflict(headers));
             }
         }
     }

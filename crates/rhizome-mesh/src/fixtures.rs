@@ -11,7 +11,7 @@ use crate::conflicts::Conflict;
 
 /// The settings of a member among 16.
 pub fn config(me: PeerId) -> Config {
-    let Settings { identity, roster, pins, openness, uplink_mbit, downlink_mbit, tuning } =
+    let Settings { identity, roster, pins, openness, uplink_mbit, downlink_mbit, tuning, .. } =
         rhizome_multicast::fixtures::config(me);
     Config {
         identity,

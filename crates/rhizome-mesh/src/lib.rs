@@ -77,6 +77,8 @@ pub use produce::{MAX_BEGUN, StreamId};
 pub use report::{EpochStatus, LeadersError, MAX_LEADERS, NotReady, PublishError, Status};
 pub use rhizome_codec::{Format, Kernel, KernelCeiling, prepare_parity};
 pub use rhizome_link::{Offer, PeerId, Time};
+#[doc(hidden)]
+pub use rhizome_multicast::Size;
 pub use rhizome_multicast::allowance::Allowance;
 pub use rhizome_multicast::backend;
 pub use rhizome_multicast::backend::{Backend, Ristretto};
@@ -87,9 +89,7 @@ pub use rhizome_multicast::preview::Preview;
 pub use rhizome_multicast::report::{Counters, CutOff, PeerStatus, Rates};
 pub use rhizome_multicast::settings::Tuning;
 pub use rhizome_multicast::time;
-#[doc(hidden)]
-pub use rhizome_multicast::trees::Size;
-pub use rhizome_multicast::uplink::{Outgoing, Transmit};
+pub use rhizome_multicast::{Outgoing, Transmit};
 pub use rhizome_overlay::{
     AddressError, ChangeKind, Edit, FetchFault, Finality, FinalityError, Genesis, Identity,
     KeyFileError, Member, MemberAddress, MemberChange, MemberFault, MemberName, NameError,

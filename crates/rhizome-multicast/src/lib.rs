@@ -1,8 +1,7 @@
 //! The half of the Rhizome protocol that moves pieces: trees, rates, checks and recoding.
 //!
-//! It does no I/O, reads no clock, and does not decide which blocks exist. `rhizome-mesh` opens and closes the
-//! [`Transfers`](transfers::Transfers) of a [`Multicast`](multicast::Multicast), and hears of them by
-//! [`Report`](output::Report)s.
+//! It does no I/O, reads no clock, and does not decide which blocks exist. `rhizome-mesh` gives orders to a
+//! [`Multicast`](multicast::Multicast), and hears of them by [`Report`]s.
 //!
 //! Programs use `rhizome-mesh`. Whatever that does not export may change in any release.
 
@@ -15,12 +14,16 @@
 // Settings, rates, what the neighbours are worth, and the trees through them.
 use rhizome_congestion as congestion;
 pub use rhizome_congestion::slot;
-pub use rhizome_neighbours::trees;
-pub use rhizome_neighbours::{neighbourhood, neighbours, preview, score, settings, time};
+pub use rhizome_neighbours::score::Observation;
+pub use rhizome_neighbours::trees::Size;
+use rhizome_neighbours::{neighbourhood, score, trees};
+pub use rhizome_neighbours::{neighbours, preview, settings, time};
 
 // Plain data.
+mod around;
 pub mod backend;
 pub mod block;
+mod plan;
 pub mod report;
 pub mod slack;
 mod tick;
@@ -31,17 +34,21 @@ pub mod job;
 
 // What goes out next.
 pub mod messages;
-pub mod output;
+mod output;
 mod run_buffer;
-pub mod uplink;
+mod uplink;
 
 // The blocks in memory: pushed down the trees, and pulled when late.
 pub mod tiny;
 pub mod transfer;
 pub mod transfers;
 
-// A block's way in.
-pub mod intake;
+// What the owner says of the others.
+mod links;
+
+// A block's way in, from this node or from its neighbours.
+mod intake;
+mod material;
 mod verify;
 
 // What the trace samples of all these.
@@ -49,6 +56,12 @@ mod sampler;
 
 // Dispatch.
 pub mod multicast;
+
+pub use around::Around;
+pub use intake::Listing;
+pub use links::Links;
+pub use output::Report;
+pub use uplink::{Outgoing, Transmit};
 
 #[cfg(any(test, feature = "fixtures"))]
 #[allow(clippy::unwrap_used, reason = "only tests call it")]

@@ -1,5 +1,27 @@
 //! The half of a node that moves pieces, as one state machine.
+//!
+//! Its owner gives it *orders*, and hears what came of them by [`Report`]s. It may read the [`Transfers`], and
+//! changes none itself.
+//!
+//! | Module | Orders |
+//! |---|---|
+//! | this one | Time, and what to send |
+//! | [`blocks`] | Open, send, store and close a block |
+//! | [`own`] | Plan and code this node's blocks |
+//! | [`pulls`] | Whom to ask for which block, and in what order |
+//! | [`frames`] | Datagrams, pieces and feedback that have come |
+//! | [`jobs`] | Work for other threads |
+//! | [`peers`] | Blame or cut off a peer, and take a new roster |
+//! | [`host`] | What the driver knows of its socket, clock and cores |
+//! | [`votes`] | Votes, and who is about to produce |
 
+mod blocks;
+mod frames;
+mod host;
+mod jobs;
+mod own;
+mod peers;
+mod pulls;
 mod votes;
 
 use std::sync::Arc;
@@ -7,27 +29,33 @@ use std::time::Duration;
 
 use rand::rngs::{SmallRng, StdRng};
 use rand::{RngExt, SeedableRng};
-use rhizome_link::{Class, Offer, PeerId, QUIET, Route, Sending, Time, ip_overhead};
+use rhizome_link::{Class, Offer, Pacer, PeerId, QUIET, Route, Sending, Time, ip_overhead};
 use rhizome_overlay::{Overlay, PublicKey, Role};
+use rhizome_trace::Recorder;
 use rhizome_wire::names::Height;
-use rhizome_wire::wire::{Advert, Frame, is_piece, may_wait, piece_wire_bytes};
+use rhizome_wire::wire::{Advert, Frame, is_piece, may_wait};
 
+pub use self::blocks::{Closed, Opening, STRANGER};
+pub use self::frames::Heights;
+pub use self::pulls::Pulls;
+use crate::around::Around;
 use crate::backend::Backend;
 use crate::congestion::{Congestion, PADDING_LEN};
-use crate::intake::{Fate, Intake, Listing};
-use crate::job::{BlockId, Task};
+use crate::intake::Intake;
+use crate::links::Links;
+use crate::material::Materials;
 use crate::messages::votes::Votes;
 use crate::messages::{Messages, ReplyPath};
 use crate::neighbourhood::Neighbourhood;
+use crate::neighbours::Neighbours;
 use crate::output::{Output, Report};
-use crate::report::PeerStatus;
-use crate::report::{CutOff, Rates};
+use crate::report::{Counters, CutOff, Rates};
 use crate::run_buffer;
 use crate::sampler::Sampler;
 use crate::score::Scores;
 use crate::settings::Settings;
 use crate::slack::Slack;
-use crate::slot::{Sender, Slot};
+use crate::slot::Slot;
 use crate::tick::{self, Tick};
 use crate::time::{LONGEST_STALL, MAX_TURN, ON_TIME, TIMER_SLACK, Timer};
 use crate::transfer::{Link, Stage, Transfer};
@@ -37,6 +65,8 @@ use crate::verify::Verifier;
 
 /// How soon adverts are answered while a block is on its way and some stripe has no parent.
 const URGENT_UPKEEP: Duration = Duration::from_millis(3);
+/// Pulls may run ahead of the downlink's rate by this many milliseconds.
+const PULL_BURST_MS: u64 = 15;
 
 /// What a node remembers of its links when it starts.
 #[derive(Default)]
@@ -48,17 +78,20 @@ pub struct Remembered<'a> {
 
 /// A node's links, trees and blocks in memory. Its owner decides which blocks those are.
 pub struct Multicast<B: Backend> {
-    pub config: Settings,
-    pub overlay: Overlay,
-    pub around: Neighbourhood,
-    pub transfers: Transfers<B>,
-    pub intake: Intake<B>,
-    pub messages: Messages,
-    pub votes: Votes,
-    pub out: Output<B>,
-    pub sampler: Sampler,
+    config: Settings,
+    overlay: Overlay,
+    pub(crate) around: Neighbourhood,
+    transfers: Transfers<B>,
+    intake: Intake<B>,
+    messages: Messages,
+    votes: Votes,
+    pub(crate) out: Output<B>,
+    sampler: Sampler,
     /// For coding coefficients and for breaking ties. Nothing is lost if it can be predicted.
-    pub rng: SmallRng,
+    rng: SmallRng,
+    materials: Materials<B>,
+    /// Paces pulls to the downlink's rate, because the pieces of each arrive all at once.
+    downlink: Pacer,
     tick: Tick,
     slack: Slack,
     /// The burst that the last run was of.
@@ -102,7 +135,9 @@ impl<B: Backend> Multicast<B> {
         let mut out = Output::new(Uplink::new(uplink));
         out.timers.set(Timer::Upkeep, now + Timer::Upkeep.period().mul_f32(rng.random()));
 
-        Multicast {
+        let mut multicast = Multicast {
+            materials: Materials::default(),
+            downlink: Pacer::new(around.congestion.downlink_rate(), 0),
             intake: Intake::new(Verifier::new(Arc::clone(roster), tuning.verify_batch, secret_rng)),
             config,
             overlay,
@@ -118,27 +153,75 @@ impl<B: Backend> Multicast<B> {
             served: None,
             sequel: None,
             busy_upkeep: None,
-        }
+        };
+        multicast.apply_roster(now);
+        multicast
+    }
+
+    // ---- What the owner sees ----
+
+    /// The next thing that the owner must know. Drain these after each order that may have an effect on them.
+    #[inline]
+    pub fn poll_report(&mut self) -> Option<Report> {
+        self.out.reports.pop_front()
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.config
+    }
+
+    pub fn transfers(&self) -> &Transfers<B> {
+        &self.transfers
+    }
+
+    pub fn neighbours(&self) -> &Neighbours {
+        &self.around.neighbours
+    }
+
+    pub fn around(&self) -> Around<'_> {
+        Around::new(&self.around)
+    }
+
+    pub fn links(&mut self) -> Links<'_> {
+        self.transfers_and_links().1
+    }
+
+    pub fn transfers_and_links(&mut self) -> (&Transfers<B>, Links<'_>) {
+        let Multicast { transfers, config, around, out, rng, .. } = self;
+        (transfers, Links::new((config, around), &mut out.uplink, rng))
+    }
+
+    pub fn recorder(&self) -> &Recorder {
+        &self.around.trace
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.out.counters
+    }
+
+    /// A node has one set of totals, so the owner adds its own here.
+    pub fn counters_mut(&mut self) -> &mut Counters {
+        &mut self.out.counters
     }
 
     // ---- Time ----
 
     /// When the datagram in hand would have been read, had the driver not slept until the tick.
     #[inline]
-    pub fn without_tick(&self, now: Time) -> Time {
+    fn without_tick(&self, now: Time) -> Time {
         now - (self.tick.next().min(now) - self.around.socket.read_through(now))
     }
 
     /// Keeps the time for which the driver chose to leave a datagram unread out of its link's delays.
     #[inline]
-    pub fn excuse_wait(&mut self, now: Time, datagram: &[u8]) {
+    fn excuse_wait(&mut self, now: Time, datagram: &[u8]) {
         let is_quiet = datagram.first() == Some(&QUIET);
         let at =
             if is_quiet { self.around.socket.read_through(now) } else { self.without_tick(now) };
         self.overlay.set_left_unread(now - at);
     }
 
-    /// Takes note of how late the driver has come to the timers, and sets the next tick.
+    /// Takes note of how late the driver has come to the timers, sets the next tick, and tends the links.
     pub fn begin_turn(&mut self, now: Time) {
         let late = now - self.out.timers.next().max(self.tick.next());
         self.around.congestion.record_stall(now, late);
@@ -176,6 +259,23 @@ impl<B: Backend> Multicast<B> {
         } else {
             self.tick.patience(rate)
         });
+        self.overlay.handle_timeout(now);
+        self.follow_overlay(now);
+    }
+
+    /// Ends a turn that has done whatever [was due](Self::is_due).
+    pub fn end_turn(&mut self, now: Time) {
+        if now >= self.around.congestion.poll_timeout() {
+            self.refresh_links(now);
+        }
+    }
+
+    pub fn is_due(&self, now: Time, timer: Timer) -> bool {
+        self.out.timers.has_expired(timer, now)
+    }
+
+    pub fn make_due(&mut self, now: Time, timer: Timer) {
+        self.out.timers.advance(timer, now);
     }
 
     /// A node that has asked for something, or has news, sees to it sooner than on the links' beat.
@@ -188,6 +288,7 @@ impl<B: Backend> Multicast<B> {
     /// Tells the overlay, the host and the trace how the links stand. An idle node's next upkeep shares a
     /// wake-up with its keepalives.
     pub fn handle_upkeep(&mut self, now: Time) {
+        self.refresh_links(now);
         let soonest = *self.busy_upkeep.insert(now + Timer::Upkeep.period());
         self.out.timers.set(Timer::Upkeep, soonest.max(self.overlay.next_beat()));
         if self.around.neighbours.iter().any(|(_, neighbour)| neighbour.rates.is_held_back) {
@@ -210,80 +311,9 @@ impl<B: Backend> Multicast<B> {
             .min(self.intake.poll_timeout(&self.around))
     }
 
-    /// The time between two reviews of the requests.
-    pub fn review_period(&self) -> Duration {
-        self.tick.stretched(Timer::Review.period())
-    }
-
     /// Until when the driver may sleep through datagrams and timers.
     pub fn gathering_until(&self) -> Time {
         self.tick.next().min(self.out.uplink.poll_timeout())
-    }
-
-    // ---- Blocks ----
-
-    /// Sends a block down the trees, as published at `born`. Unless it `is_new`, it is being sent again.
-    pub fn go_live(&mut self, now: Time, id: BlockId, born: Time, is_new: bool) {
-        let Multicast { config, transfers, around, out, .. } = self;
-        let Some(transfer) = transfers.find_mut(id) else { return };
-        let (producer, header) = (transfer.block().producer(), transfer.block().header().fields());
-        let root = header.lender(&config.roster).unwrap_or(producer);
-        if around.trees.follow_block(now, config, header, (producer, root)) {
-            out.timers.advance(Timer::Upkeep, now);
-        }
-        transfer.set_root(root);
-        transfer.go_live(now, born, is_new, around);
-        if transfer.block().is_own() {
-            transfer.offer_everything(now, around, &mut out.uplink);
-            self.intake.finish(transfer, out);
-        }
-        out.review_at_once(now);
-    }
-
-    /// Ends an attempt.
-    pub fn close(&mut self, id: BlockId) -> Option<Box<Transfer<B>>> {
-        let transfer = self.transfers.remove(id)?;
-        self.out.uplink.forget(id);
-        self.intake.handle_closed(transfer.block());
-        Some(transfer)
-    }
-
-    /// Takes in a piece or a manifest. `listing` is not called for a piece of a block in memory.
-    pub fn handle_data(
-        &mut self,
-        now: Time,
-        from: Sender,
-        (frame, payload): (&Frame<'_>, &[u8]),
-        listing: impl Fn(Height) -> Listing,
-    ) -> Fate {
-        let without_tick = self.without_tick(now);
-        let Multicast { transfers, around, out, .. } = self;
-        let fate =
-            self.intake.handle_data(now, (from, frame, payload), listing, transfers, around, out);
-        if matches!(fate, Fate::Innovative | Fate::Surplus) {
-            let bytes = piece_wire_bytes(self.config.usual_width());
-            around.socket.record_piece(without_tick);
-            self.tick.record_pieces(now, 1);
-            around.congestion.received(now, from.slot, bytes, fate == Fate::Innovative);
-        }
-        fate
-    }
-
-    /// The next piece of work for a worker thread. Those given first matter most.
-    pub fn poll_task(&mut self, now: Time) -> Option<Task<B>> {
-        // A sender's batches cannot run side by side, so under heavy load they bound the rate.
-        let first = if self.intake.has_heavy_load() { None } else { self.out.tasks.pop_front() };
-        (first.or_else(|| self.poll_batch(now)))
-            .or_else(|| self.out.tasks.pop_front())
-            .or_else(|| self.intake.poll_unlisted())
-    }
-
-    fn poll_batch(&mut self, now: Time) -> Option<Task<B>> {
-        let task = self.intake.poll_batch(now, &self.transfers, &self.around)?;
-        if let Task::Verify { batches, .. } = &task {
-            self.out.counters.checks += batches.len() as u64;
-        }
-        Some(task)
     }
 
     // ---- Sending ----
@@ -502,26 +532,15 @@ impl<B: Backend> Multicast<B> {
         messages.reply(now, to, frame, config, around, &mut out.uplink);
     }
 
-    /// Each neighbour, as an operator sees it.
-    pub fn peers(&self) -> Vec<PeerStatus> {
-        let mut all = self.around.statuses(&self.config.roster);
-        for (status, (_, neighbour)) in all.iter_mut().zip(self.around.neighbours.iter()) {
-            if let Some(link_key) = self.overlay.stranger_key(neighbour.id) {
-                status.key = PublicKey(link_key).to_string();
-            }
-        }
-        all
-    }
-
     /// How long the uplink needs for what is queued.
-    pub fn backlog(&self) -> Duration {
+    fn backlog(&self) -> Duration {
         self.out.uplink.backlog(self.config.usual_width(), self.around.congestion.uplink_rate())
     }
 
     // ---- Links and trees ----
 
     /// Takes in the links' latest estimates, and sets the rates by them.
-    pub fn refresh_links(&mut self, now: Time) {
+    fn refresh_links(&mut self, now: Time) {
         let before = self.around.congestion.uplink_rate();
         for (slot, neighbour) in self.around.neighbours.iter() {
             self.around.stakes[slot] = self.config.roster.relative_stake(neighbour.id);
@@ -550,9 +569,13 @@ impl<B: Backend> Multicast<B> {
             let rate = self.around.congestion.uplink_rate();
             self.out.uplink.limit_guests(now, (rate, guests), &self.around.neighbours);
         }
+        let congestion = &self.around.congestion;
+        let (uplink, downlink) = (congestion.uplink_rate(), congestion.downlink_rate());
+        self.downlink.set(now, downlink * 9 / 10, (downlink * PULL_BURST_MS / 8000) as usize);
+        self.out.reports.push_back(Report::Line { uplink, downlink });
     }
 
-    pub fn handle_advert(&mut self, now: Time, slot: Slot, advert: Advert) {
+    fn handle_advert(&mut self, now: Time, slot: Slot, advert: Advert) {
         if let Some(producer) = self.around.trees.handle_advert(slot, advert)
             && self
                 .transfers

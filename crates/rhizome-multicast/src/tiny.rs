@@ -4,7 +4,8 @@
 
 use std::time::Duration;
 
-use rhizome_codec::Geometry;
+use rhizome_codec::{GENERATION_PIECES, Geometry};
+use rhizome_wire::header::Header;
 
 use crate::time::LIVE_FOR;
 
@@ -16,4 +17,10 @@ pub(crate) const BRIEF_BYTES: usize = 8 << 10;
 /// Whether a block may pass a large one.
 pub fn is_tiny(geometry: Geometry) -> bool {
     geometry.sources() <= 2
+}
+
+/// For how long a block that may pass others fills the uplink. Its header and feedback count as a few pieces.
+pub fn passing_time(&Header { geometry, pace, .. }: &Header) -> Option<Duration> {
+    let pieces = (0..geometry.sources()).map(|generation| geometry.pieces(generation));
+    is_tiny(geometry).then(|| pace * (pieces.sum::<usize>() + 3) as u32 / GENERATION_PIECES as u32)
 }

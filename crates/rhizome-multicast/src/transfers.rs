@@ -156,14 +156,13 @@ impl<B: Backend> Transfers<B> {
         blocks.find(|block| block.header().tag() == tag).map(Assembly::id)
     }
 
-    /// Where the neighbours stand with each of this node's own blocks.
-    pub fn in_flight(&self, now: Time, around: &Neighbourhood) -> impl Iterator<Item = InFlight> {
-        self.iter().map(move |transfer| transfer.in_flight(now, around))
-    }
-
-    /// The same without the blocks that every neighbour has. It is far quicker on a fast chain, and has the same sum
-    /// of [`InFlight::lacking`].
-    pub fn spreading(&self, now: Time, around: &Neighbourhood) -> impl Iterator<Item = InFlight> {
+    /// Where the neighbours stand with each own block that some of them lack. It is far quicker than asking all blocks on
+    /// a fast chain, and has the same sum of [`InFlight::lacking`].
+    pub(crate) fn spreading(
+        &self,
+        now: Time,
+        around: &Neighbourhood,
+    ) -> impl Iterator<Item = InFlight> {
         let spreading = self.iter().filter(|transfer| transfer.may_be_lacked(around));
         spreading.map(move |transfer| transfer.in_flight(now, around))
     }

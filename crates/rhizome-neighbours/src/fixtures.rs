@@ -46,6 +46,7 @@ pub fn config_among(me: PeerId, count: u8) -> Settings {
         downlink_mbit: Some(300),
         openness: Default::default(),
         tuning: Tuning::default(),
+        has_only_followers: false,
     }
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::preview::Preview;
 
-/// These fields of `rhizome_mesh::Config`, which has checked them.
+/// What `rhizome_mesh::Config` says, once it has been checked.
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub identity: Identity,
@@ -19,6 +19,8 @@ pub struct Settings {
     pub uplink_mbit: Option<u32>,
     pub downlink_mbit: Option<u32>,
     pub tuning: Tuning,
+    /// The node can take blocks from nobody.
+    pub has_only_followers: bool,
 }
 
 impl Settings {

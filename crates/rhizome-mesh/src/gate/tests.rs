@@ -8,11 +8,11 @@ use std::num::NonZeroU64;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use rhizome_multicast::uplink::Uplink;
+use rhizome_multicast::Observation;
 use rhizome_wire::wire::Frame;
 
 use super::*;
-use crate::fixtures::{ME, config, header, multicast, peer};
+use crate::fixtures::{ME, config, header, multicast, observations, peer};
 use crate::inventories::Inventories;
 use crate::table::{Change, retention};
 use crate::{Event, Header, Identity, Member, Recovered, Ristretto, Roster, Schedule};
@@ -66,7 +66,6 @@ struct Node {
     table: Table,
     inventories: Inventories,
     multicast: Multicast<Ristretto>,
-    out: Output<Ristretto>,
     now: Time,
     events: Vec<Event>,
     delivered: BTreeSet<u64>,
@@ -90,7 +89,6 @@ impl Node {
             table: Table::new(Time::ZERO, disk, config),
             inventories: Inventories::new(Time::ZERO, config),
             multicast: multicast(crate::fixtures::config(ME), &[10]),
-            out: Output::new(Uplink::new(1)),
             now: Time::ZERO,
             events: Vec::new(),
             delivered: disk.held.iter().map(|header| header.height().0).collect(),
@@ -98,8 +96,8 @@ impl Node {
     }
 
     fn admits(&mut self, header: &SignedHeader, is_signed: bool) -> bool {
-        let Node { gate, table, multicast, out, .. } = self;
-        gate.handle_verified(peer(0), (header, None), is_signed, table, &multicast.around, out)
+        let Node { gate, table, multicast, .. } = self;
+        gate.handle_verified(peer(0), (header, None), is_signed, table, multicast)
     }
 
     /// A neighbour sends a header, and the block follows if it is taken. Returns whether it was.
@@ -192,7 +190,7 @@ impl Node {
 fn a_header_with_a_false_signature_lists_nothing_and_counts_against_its_sender() {
     let mut node = Node::new(8);
     assert!(!node.admits(&signed(0, 1), false));
-    assert_eq!(node.out.observations, [(peer(0), Observation::Malformed)]);
+    assert_eq!(observations(&node.multicast), [(peer(0), Observation::Malformed)]);
     assert!(node.admits(&signed(0, 1), true));
 }
 
@@ -424,7 +422,7 @@ fn a_pruned_height_stays_closed_after_a_restart_even_if_it_is_dealt_to_another()
         for config in &rosters {
             let mut restarted = Node::with(config, &node.disk()).table;
             assert!((1..=height).all(|height| !restarted.lacks(Height(height))));
-            node.multicast.config.roster = Arc::clone(&rosters[1].roster);
+            node.multicast.set_peers(node.now, rosters[1].settings());
             restarted.set_roster(node.now, &mut node.multicast);
             assert!((1..=height).all(|height| !restarted.lacks(Height(height))));
         }

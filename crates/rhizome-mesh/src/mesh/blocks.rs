@@ -3,19 +3,16 @@
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
+use rhizome_multicast::Observation;
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::block::Block;
-use rhizome_multicast::intake::Fate;
 use rhizome_multicast::job::BlockId;
-use rhizome_multicast::multicast::Multicast;
-use rhizome_multicast::output::{Output, Report};
-use rhizome_multicast::score::Observation;
 use rhizome_multicast::slot::Sender;
 use rhizome_multicast::time::{LIVE_FOR, Timer};
 use rhizome_multicast::transfer::{Stage, Transfer};
 use rhizome_wire::header::{SignedHeader, UnknownFormat};
 use rhizome_wire::names::{BlockName, Height};
-use rhizome_wire::wire::{Feedback, Frame, Mark, PieceHead};
+use rhizome_wire::wire::{Feedback, PieceHead};
 
 use super::Mesh;
 use crate::answers;
@@ -37,13 +34,12 @@ impl<B: Backend> Mesh<B> {
                 table::Change::Missed(heights) => {
                     let (from, to) = (heights.start().0, heights.end().0);
                     tracing::warn!(from, to, "the watermark has passed these heights undelivered");
-                    self.multicast.out.counters.misses += 1;
+                    self.multicast.counters_mut().misses += 1;
                 }
                 table::Change::LeftWindow(generations) => {
                     self.loads.handle_left_window(generations)
                 }
                 table::Change::Live(id, born) => self.go_live(now, id, born),
-                table::Change::Closed(id) => self.producer.handle_closed(id),
                 table::Change::Conflict(first, second) => self.handle_rival_header(&first, &second),
                 table::Change::Event(Event::Rival(block)) => {
                     let height = block.header.height();
@@ -52,28 +48,6 @@ impl<B: Backend> Mesh<B> {
                 }
                 table::Change::Event(event) => self.events.push_back(event),
             }
-        }
-    }
-
-    pub(super) fn handle_report(&mut self, now: Time, report: Report) {
-        match report {
-            Report::Decoded { block: id, offset, bytes, lacking, live } => {
-                let block = self.multicast.transfers.find(id).map(Transfer::block);
-                if block.is_some_and(|block| self.table.wants(block.header()) || block.is_growing())
-                {
-                    let chunk = Event::Chunk { height: id.height, offset, bytes, lacking, live };
-                    self.events.push_back(chunk);
-                }
-            }
-            Report::SecondManifest(id) => {
-                // Any member can sign a header that is not listed, so its manifests dispute nothing.
-                let is_listed = self.table.attempt(id.height) == Some(id);
-                if is_listed && self.table.record_second_manifest(id.height) {
-                    self.multicast.out.counters.producer_faults += 1;
-                }
-            }
-            Report::Hopeless(id) => self.table.close(now, id, &mut self.multicast),
-            Report::Rates(rates) => self.events.push_back(Event::Rates(rates)),
         }
     }
 
@@ -89,19 +63,16 @@ impl<B: Backend> Mesh<B> {
         };
         self.compare_header(now, from, &header);
         let Mesh { table, multicast, .. } = self;
-        let born = multicast
-            .around
-            .neighbours
-            .get(from.slot)
-            .and_then(|sender| sender.date_header(now, age));
+        let born =
+            multicast.neighbours().get(from.slot).and_then(|sender| sender.date_header(now, age));
         if header.is_segment() {
             self.handle_segment(now, from, header, born);
         } else {
-            if let (Some(age), Some(sender)) = (age, multicast.around.neighbours.get(from.slot))
+            if let (Some(age), Some(sender)) = (age, multicast.neighbours().get(from.slot))
                 && born.is_some()
                 && table.listed(header.height()).is_none()
             {
-                let arrived = multicast.around.socket.read_through(now);
+                let arrived = multicast.arrived_at(now);
                 self.send_times.record(header.name(), arrived - (age + sender.one_way()));
             }
             // Nothing of a stream has set out for a node that takes no segments, however old it is elsewhere.
@@ -117,11 +88,10 @@ impl<B: Backend> Mesh<B> {
     /// its sender neither pushes the block nor takes this node for deaf.
     pub(super) fn refuse_headers(&mut self, now: Time, from: Sender, headers: &[&[u8]]) {
         let Some(unknown) = headers.iter().find_map(|header| UnknownFormat::of(header)) else {
-            return self.observe(now, from.id, Observation::Malformed);
+            return self.multicast.blame(now, from.id, Observation::Malformed);
         };
-        let Multicast { around, out, .. } = &mut self.multicast;
-        out.counters.headers_of_unknown_formats += 1;
-        answers::decline(now, from.slot, (unknown.height, unknown.tag), around, &mut out.uplink);
+        self.multicast.counters_mut().headers_of_unknown_formats += 1;
+        self.multicast.links().decline_tag(now, from.slot, (unknown.height, unknown.tag));
     }
 
     pub(super) fn list(&mut self, now: Time, header: SignedHeader, born: Option<Time>) {
@@ -149,52 +119,8 @@ impl<B: Backend> Mesh<B> {
     }
 
     fn read_early_frames(&mut self, now: Time, height: Height) {
-        self.multicast.out.review_at_once(now);
-        let senders = self
-            .multicast
-            .around
-            .neighbours
-            .iter()
-            .map(|(slot, neighbour)| Sender { slot, id: neighbour.id });
-        for from in senders.collect::<Vec<_>>() {
-            for payload in self.multicast.intake.take_early_frames(from.slot, height) {
-                if let Ok(frame) = Frame::parse(&payload) {
-                    self.handle_data(now, from, &frame, &payload);
-                }
-            }
-        }
-    }
-
-    pub(super) fn handle_data(
-        &mut self,
-        now: Time,
-        from: Sender,
-        frame: &Frame<'_>,
-        payload: &[u8],
-    ) {
-        let placed;
-        let frame = if let Frame::Piece(head, piece) = *frame {
-            placed = Frame::Piece(PieceHead { height: self.height_of(head), ..head }, piece);
-            &placed
-        } else {
-            frame
-        };
-        let table = &self.table;
-        let fate =
-            self.multicast.handle_data(now, from, (frame, payload), |height| table.listing(height));
-        let Multicast { around, out, .. } = &mut self.multicast;
-        // The sender has not heard of the cancellation, and may be pushing without feedback.
-        if fate == Fate::Cancelled
-            && let Frame::Piece(PieceHead { height, left: 0, .. }, _) = *frame
-            && let Some(entry) = table.listed(height)
-        {
-            answers::cancellation(now, from.slot, &entry.header, around, &mut out.uplink);
-        }
-        if let (Fate::Innovative, Frame::Piece(head, _)) = (fate, frame) {
-            let mut transfers = self.multicast.transfers.at(head.height);
-            let is_live = || transfers.any(|transfer| transfer.block().is_live(now));
-            self.fetcher.record_piece(from.slot, is_live);
-        }
+        let gained = |slot, is_live| self.fetcher.record_piece(slot, is_live);
+        self.multicast.read_early_frames(now, height, &self.table, gained);
     }
 
     pub(super) fn handle_feedback(
@@ -210,7 +136,7 @@ impl<B: Backend> Mesh<B> {
             self.search(now, name);
         }
         let Mesh { table, inventories, .. } = self;
-        let Multicast { transfers, around, out: Output { uplink, .. }, .. } = &mut self.multicast;
+        let (transfers, mut links) = self.multicast.transfers_and_links();
         // Whoever asks by hash cannot wait for a stranded block's turn.
         if sought.is_none()
             && self.producer.handle_feedback(
@@ -218,43 +144,25 @@ impl<B: Backend> Mesh<B> {
                 height,
                 (table, transfers),
                 inventories,
-                &around.neighbours,
+                links.neighbours,
             )
         {
             return;
         }
-        let transfer = transfers.addressed(height, tag).and_then(|id| transfers.find_mut(id));
+        let transfer = transfers.addressed(height, tag).and_then(|id| transfers.find(id));
         let Some(transfer) = transfer.filter(|transfer| {
             !transfer.block().is_withheld()
                 || self.searches.contains(transfer.block().header().name())
         }) else {
-            let stored = answers::feedback(now, from, feedback, (table, transfers), around, uplink);
+            let stored = answers::feedback(now, from, feedback, (table, transfers), &mut links);
             if let Some(header) = stored {
                 self.loads.request(now, header.name(), header.fields().geometry.sources(), from);
                 self.begin_loads(now);
             }
             return;
         };
-        let block = transfer.block();
-        if feedback.generations().end > block.geometry().generations() && !block.is_growing() {
-            return;
-        }
-        if sought.is_some() {
-            transfer.record_search(from.slot);
-        }
-        let waits = transfer.handle_feedback(now, from.slot, number, feedback, around, uplink);
-        if !transfer.peers().contains(from.slot)
-            && feedback.reports.iter().any(|report| report.is_requested())
-        {
-            // Empty ranks make the neighbour ask elsewhere without waiting for a timeout.
-            answers::ranks(now, from.slot, transfer.block().header(), false, around, uplink);
-        }
-        if waits.is_some() {
-            around.neighbours.record_backlog(from.slot, feedback.backlog);
-        }
-        if waits == Some(true) {
-            self.multicast.intake.hurry();
-        }
+        let id = transfer.block().id();
+        self.multicast.handle_feedback(now, id, (from.slot, number), feedback, sought.is_some());
     }
 
     /// Reads the blocks that neighbours have requested, as far as their turns have come.
@@ -269,23 +177,20 @@ impl<B: Backend> Mesh<B> {
     }
 
     pub(super) fn hashed(&mut self, now: Time, id: BlockId, matches: bool) {
-        let Some(block) = self.multicast.transfers.find(id).map(Transfer::block) else { return };
-        let (name, counters) = (block.header().name(), &mut self.multicast.out.counters);
+        let Some(block) = self.multicast.transfers().find(id).map(Transfer::block) else { return };
+        let name = block.header().name();
         if !matches {
             // Every piece was verified, so the producer forged some or signed a false hash.
-            counters.producer_faults += 1;
+            self.multicast.counters_mut().producer_faults += 1;
         } else if self.table.wants(block.header()) {
-            counters.caught_up_blocks += u64::from(block.born().is_none());
-            if block.is_live(now) {
-                self.multicast.overlay.record_live_block(now);
-            }
+            self.multicast.record_delivery(now, id);
         } else if block.is_own() {
             let is_listed = self.table.attempt(id.height) == Some(id);
             if !is_listed {
                 self.table.hand_rival(block.to_block(), true);
             }
         } else if !self.searches.is_own(name) {
-            counters.blocks_relayed_by_hash += 1;
+            self.multicast.counters_mut().blocks_relayed_by_hash += 1;
         }
         self.table.handle_hashed(now, id, matches, &mut self.multicast);
         self.search(now, name);
@@ -309,7 +214,7 @@ impl<B: Backend> Mesh<B> {
     /// The disk's answer to [`Event::Epoch`]. After a failure, a restart may find the new record or the old.
     pub fn handle_epoch_saved(&mut self, now: Time, saved: bool) {
         self.epochs.handle_saved(now, saved);
-        self.multicast.out.timers.advance(Timer::Upkeep, now);
+        self.multicast.make_due(now, Timer::Upkeep);
     }
 
     /// Says, after a read of a block that the log has, whether its file is missing or wrong. A read that only fails shows
@@ -321,8 +226,7 @@ impl<B: Backend> Mesh<B> {
     /// The disk's answer to [`Event::Load`]. A block that could not be read is fetched again.
     pub fn handle_loaded(&mut self, now: Time, name: BlockName, stored: Option<Block>) {
         let stored = stored.filter(|block| block.name() == name && block.is_whole());
-        let asker =
-            self.loads.end(name).and_then(|id| self.multicast.around.neighbours.slot_of(id));
+        let asker = self.loads.end(name).and_then(|id| self.multicast.neighbours().slot_of(id));
         // A block that is kept for no peer would be the first to be evicted, before its offer is answered.
         let asker = asker.or(self.searches.reader(name));
         if let Some(block) = &stored {
@@ -358,16 +262,9 @@ impl<B: Backend> Mesh<B> {
 
     /// Reviews each transfer, and drops what is no longer needed.
     pub(super) fn review_blocks(&mut self, now: Time) {
-        let Multicast { transfers, around, out, .. } = &mut self.multicast;
-        transfers.iter_mut().for_each(|transfer| {
-            if transfer.review_seeding(now, around, &mut out.uplink) {
-                out.review_at_once(now);
-            }
-            transfer.exchange_leftovers(now, around, &mut out.uplink);
-        });
+        self.multicast.review_uploads(now);
         self.settle(now);
-        let Multicast { intake, transfers, around, out, .. } = &mut self.multicast;
-        intake.expire(now, transfers, around, out);
+        self.multicast.expire_pieces(now);
         let Mesh { table, multicast, .. } = self;
         table.expire(now, |name| self.searches.needs_transfer(now, name), multicast);
         table.trim(now, &self.inventories, multicast);
@@ -435,7 +332,7 @@ impl<B: Backend> Mesh<B> {
         let wanted = self.table.listed(height).filter(|entry| entry.role == Role::Wanted);
         wanted.is_some_and(|entry| {
             (entry.is_lacking()
-                && entry.transfer(&self.multicast.transfers).is_some_and(Transfer::has_holder))
+                && entry.transfer(self.multicast.transfers()).is_some_and(Transfer::has_holder))
                 || now - entry.listed_at < LIVE_FOR
                 || self.inventories.is_on_offer(height)
         })
@@ -444,7 +341,7 @@ impl<B: Backend> Mesh<B> {
     /// Whether a live block is on its way to the disk, which should then be left to that.
     pub fn awaits_live_block(&self, now: Time) -> bool {
         self.multicast
-            .transfers
+            .transfers()
             .blocks()
             .any(|block| block.is_live(now) && block.stage() != Stage::Stored)
     }
@@ -458,7 +355,7 @@ impl<B: Backend> Mesh<B> {
     /// round trips that neighbours reported. `None` for a block that was fetched later.
     pub fn age(&self, now: Time, height: Height) -> Option<Duration> {
         let entry = self.table.listed(height)?;
-        let born = entry.block(&self.multicast.transfers)?.born()?;
+        let born = entry.block(self.multicast.transfers())?.born()?;
         Some(now - self.send_times.of(entry.header.name()).map_or(born, |sent| sent.min(born)))
     }
 
@@ -475,22 +372,12 @@ impl<B: Backend> Mesh<B> {
     /// The likeliest height of a piece whose head may have only a mark: the highest that is open, or else listed, or else
     /// one near the newest. Among open heights that share a mark, the piece's binding has the last word.
     pub fn height_of(&self, head: PieceHead) -> Height {
-        if !head.is_short {
-            return head.height;
-        }
-        let listed_from = |from| self.table.within(from..=Height::MAX).next().map(|it| it.height());
-        let open = self.multicast.transfers.for_piece(head).last();
-        open.map(|transfer| transfer.block().id().height)
-            .or_else(|| head.heights_among(listed_from).last())
-            .unwrap_or_else(|| {
-                Mark::of(head.height).near(self.table.newest().unwrap_or(self.table.floor()))
-            })
+        self.multicast.height_of(head, &self.table)
     }
 
     /// The block that a piece on the link with this neighbour belongs to, if it is in memory. A piece
     /// names only its height or that height's mark, which two blocks may share.
     pub fn block_of(&mut self, peer: PeerId, head: PieceHead) -> Option<BlockName> {
-        let slot = self.multicast.around.neighbours.slot_of(peer)?;
-        Some(self.multicast.intake.route(slot, head, &self.multicast.transfers)?.header().name())
+        self.multicast.block_of(peer, head)
     }
 }

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::block::Block;
-use rhizome_multicast::job::Task;
 use rhizome_multicast::messages::ReplyPath;
-use rhizome_multicast::multicast::Multicast;
 use rhizome_multicast::slot::Sender;
+use rhizome_multicast::transfer::{Stage, Transfer};
 use rhizome_overlay::Standing;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockName, Height};
@@ -40,7 +40,7 @@ impl<B: Backend> Mesh<B> {
             let header = entry.header.clone();
             self.table.resume(now, &header, &mut self.multicast);
         }
-        self.searches.begin(now, name, &self.multicast.transfers);
+        self.searches.begin(now, name, self.multicast.transfers());
         self.search(now, name);
     }
 
@@ -65,7 +65,7 @@ impl<B: Backend> Mesh<B> {
                 return self.handle_loaded(now, name, Some(block));
             }
             let is_wanted = self.table.wants(&block.header);
-            let is_arriving = (self.multicast.transfers.named(name))
+            let is_arriving = (self.multicast.transfers().named(name))
                 .any(|transfer| transfer.has_holder() || transfer.block().is_live(now));
             if is_wanted && !is_arriving {
                 self.table.close_listed(now, name.height, &mut self.multicast);
@@ -90,11 +90,7 @@ impl<B: Backend> Mesh<B> {
     /// height has a header. The gate keeps no such header waiting, so the host calls this again later.
     pub fn propose_header(&mut self, header: SignedHeader) {
         if self.table.lacks(header.height()) && self.table.fits(&header) {
-            self.multicast.out.tasks.push_back(Task::Header {
-                from: self.multicast.around.me,
-                header,
-                born: None,
-            });
+            self.multicast.check_header(self.multicast.around().me, header, None);
         }
     }
 
@@ -108,44 +104,47 @@ impl<B: Backend> Mesh<B> {
     /// its only holder.
     pub fn cancel(&mut self, now: Time, name: BlockName) {
         self.searches.end(now, name, Err(NoBlock::Unknown));
-        let unfinished = self.producer.unfinished(name, &self.multicast.transfers);
+        let unfinished = self.unfinished(name);
         if let Some(header) = self.table.cancel(now, name, &mut self.multicast) {
-            for (slot, _) in self.multicast.around.neighbours.iter() {
-                answers::cancellation(
-                    now,
-                    slot,
-                    &header,
-                    &self.multicast.around,
-                    &mut self.multicast.out.uplink,
-                );
-            }
+            let mut links = self.multicast.links();
+            links.neighbours.iter().for_each(|(slot, _)| links.decline(now, slot, &header));
             self.producer.handle_cancelled(now, name.height, &self.table);
         } else {
             self.producer.handle_early_cancel(name.height);
         }
         if let Some((header, generators, bytes)) = unfinished {
             let id = self.table.open(now, header, generators, &mut self.multicast);
-            self.table.alter(id, &mut self.multicast.transfers, |transfer| {
-                self.producer.begin_withheld(transfer, bytes)
+            self.table.alter(id, &mut self.multicast, |multicast| {
+                multicast.produce_withheld(now, id, bytes)
             });
-            self.multicast.out.review_at_once(now);
         }
         self.follow_table(now);
     }
 
+    /// The header, generators and bytes of an own block that has been saved, and has yet to reach the host whole.
+    fn unfinished(&self, name: BlockName) -> Option<(SignedHeader, Bytes, Bytes)> {
+        let mut blocks = self.multicast.transfers().named(name).map(Transfer::block);
+        let block = blocks.find(|block| {
+            block.is_own()
+                && !matches!(block.stage(), Stage::Saving | Stage::Storing | Stage::Stored)
+        })?;
+        let bytes = self.multicast.own_bytes(block.id())?.clone();
+        Some((block.header().clone(), block.generators().clone(), bytes))
+    }
+
     pub(super) fn handle_query(&mut self, now: Time, from: Sender, query: Query) {
         let (name, holds) = (query.name, self.table.held(query.name).is_some());
-        match self.searches.handle_query::<B>(now, &self.multicast.config, from, query, holds) {
+        match self.searches.handle_query::<B>(now, self.multicast.settings(), from, query, holds) {
             Ok(dropped) => {
-                let uplink = &mut self.multicast.out.uplink;
+                let mut links = self.multicast.links();
                 if let Some(Dropped { expected_ms }) = dropped
-                    && uplink.allow_reply(now, from.slot)
+                    && links.allow_reply(now, from.slot)
                 {
-                    uplink.queue_control(from.id, &Frame::Doubt { name, expected_ms });
+                    links.send(from.id, &Frame::Doubt { name, expected_ms });
                 }
                 self.search(now, name);
             }
-            Err(Forged) => self.cut_off_forger(now, from.id),
+            Err(Forged) => self.multicast.cut_off_forger(now, from.id),
         }
     }
 
@@ -153,19 +152,19 @@ impl<B: Backend> Mesh<B> {
         let Ok(header) = SignedHeader::parse(header) else {
             return self.refuse_headers(now, from, &[header]);
         };
-        let offerer = (from.slot, self.multicast.around.neighbours.is_source(from.slot));
+        let offerer = (from.slot, self.multicast.neighbours().is_source(from.slot));
         match self.searches.handle_offer::<B>(&self.table, offerer, hops, header) {
             Ok(Some(name)) => self.search(now, name),
             Ok(None) => {}
-            Err(Forged) => self.cut_off_forger(now, from.id),
+            Err(Forged) => self.multicast.cut_off_forger(now, from.id),
         }
     }
 
     /// Sends the generators of a block that this node has offered, or reads them from the disk
     /// for when the neighbour asks again.
     pub(super) fn handle_generators_request(&mut self, now: Time, from: Sender, name: BlockName) {
-        let in_memory =
-            self.multicast.transfers.named(name).map(|entry| entry.block().generators());
+        let (transfers, mut links) = self.multicast.transfers_and_links();
+        let in_memory = transfers.named(name).map(|entry| entry.block().generators());
         let mut known = in_memory
             .chain(self.searches.generators(name))
             .filter(|generators| !generators.is_empty())
@@ -174,11 +173,8 @@ impl<B: Backend> Mesh<B> {
             self.events.push_back(Event::Load { name });
         }
         for generators in known.collect::<BTreeSet<_>>() {
-            if self.multicast.out.uplink.allow_reply(now, from.slot) {
-                self.multicast
-                    .out
-                    .uplink
-                    .queue_control(from.id, &Frame::Generators(name, generators));
+            if links.allow_reply(now, from.slot) {
+                links.send(from.id, &Frame::Generators(name, generators));
             }
         }
     }
@@ -188,12 +184,7 @@ impl<B: Backend> Mesh<B> {
             self.table.revoke_excuses();
             self.gate.revoke_excuses();
         }
-        let mut stuck = self.fetcher.stuck(
-            now,
-            (&self.table, &self.multicast.transfers),
-            &self.inventories,
-            &self.gate,
-        );
+        let mut stuck = self.stuck(now);
         let own = Holdings { table: &self.table, gate: &self.gate };
         self.inquiries.unheard.review(now, (&own, &self.inventories), &self.polls);
         stuck.extend(self.inquiries.unheard.overdue(now));
@@ -214,7 +205,7 @@ impl<B: Backend> Mesh<B> {
         sought.extend(self.inherited_to_deliver());
         sought.extend(self.table.poll_unstored_rivals(now));
         for name in sought {
-            self.searches.begin_unasked(now, name, &self.multicast.transfers);
+            self.searches.begin_unasked(now, name, self.multicast.transfers());
         }
         for (member, request) in self.inquiries.poll_round(now, &self.polls) {
             self.multicast.ask(now, member, &Frame::NamesRequest(request));
@@ -246,7 +237,7 @@ impl<B: Backend> Mesh<B> {
             if canvass.is_for_denial { &mut self.denials } else { &mut self.inquiries.canvasses };
         // A public member asks the witnesses itself.
         let is_taken_up = self.config.roster.standing(from.0) != Standing::Public
-            && self.multicast.around.neighbours.slot_of(from.0).is_some();
+            && self.multicast.neighbours().slot_of(from.0).is_some();
         if is_taken_up {
             canvasses.take_up(now, from.0, canvass);
         }
@@ -279,9 +270,8 @@ impl<B: Backend> Mesh<B> {
                 NoBlock::Unknown
             }
         };
-        let Multicast { config, transfers, around, out, .. } = &mut self.multicast;
-        let (neighbours, uplink) = (&around.neighbours, &mut out.uplink);
-        for name in searches.handle_upkeep(now, config, transfers, neighbours, uplink, unoffered) {
+        let (transfers, mut links) = self.multicast.transfers_and_links();
+        for name in searches.handle_upkeep(now, transfers, &mut links, unoffered) {
             self.search(now, name);
         }
     }

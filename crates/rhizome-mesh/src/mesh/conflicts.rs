@@ -2,7 +2,6 @@
 
 use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::multicast::Multicast;
 use rhizome_multicast::slot::Sender;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::wire::Frame;
@@ -25,12 +24,9 @@ impl<B: Backend> Mesh<B> {
     /// neighbours that heard the same header first.
     pub(super) fn handle_rival_header(&mut self, first: &SignedHeader, second: &SignedHeader) {
         let Some(conflict) = Conflict::of(first, second) else { return };
-        let Multicast { around, out, .. } = &mut self.multicast;
         self.disputes.record(conflict, &mut self.events);
         for header in [first, second].map(SignedHeader::as_bytes) {
-            for (_, neighbour) in around.neighbours.iter() {
-                out.uplink.queue_control(neighbour.id, &Frame::Header { age: None, header });
-            }
+            self.multicast.links().send_to_all(&Frame::Header { age: None, header });
         }
     }
 
@@ -43,15 +39,15 @@ impl<B: Backend> Mesh<B> {
         };
         let Mesh { disputes, gate, table, multicast, .. } = self;
         if !disputes.handle_conflict::<B>(now, &conflict, table, &mut self.events) {
-            return self.cut_off_forger(now, from.id);
+            return self.multicast.cut_off_forger(now, from.id);
         }
         let (height, tag) = conflict.name();
         disputes.handle_heard(from.slot, (height, tag));
-        multicast.out.uplink.queue_control(from.id, &Frame::ConflictHeard(height, tag));
+        multicast.links().send(from.id, &Frame::ConflictHeard(height, tag));
         // Neither header may become its height's first, since the sender may not have that block.
         for header in conflict.headers() {
             if conflict.disputed().is_some()
-                && multicast.around.neighbours.is_source(from.slot)
+                && multicast.neighbours().is_source(from.slot)
                 && table.listed(height).is_some_and(|entry| entry.header.hash() != header.hash())
             {
                 gate.handle_header(now, from, (header.clone(), None), table, multicast);

@@ -34,7 +34,7 @@ impl<B: Backend> Mesh<B> {
     }
 
     fn own_entry(&self) -> Option<&Member> {
-        let (roster, me) = (self.roster(), self.multicast.around.me);
+        let (roster, me) = (self.roster(), self.multicast.around().me);
         (roster.standing(me) != Standing::Follower).then(|| roster.member(me))
     }
 

@@ -3,15 +3,11 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use rhizome_link::{DirectHead, PeerId, Route, Time};
+use rhizome_link::{PeerId, Route, Time};
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::messages::{Direct, ReplyPath};
-use rhizome_multicast::multicast::Multicast;
-use rhizome_multicast::output::Output;
-use rhizome_multicast::score::Observation;
-use rhizome_multicast::slot::Sender;
-use rhizome_multicast::uplink::Outgoing;
-use rhizome_wire::wire::{Frame, frames_in, max_frame_len};
+use rhizome_multicast::messages::ReplyPath;
+use rhizome_multicast::{Observation, Outgoing};
+use rhizome_wire::wire::{Frame, frames_in};
 
 use super::Mesh;
 use crate::answers;
@@ -33,7 +29,7 @@ impl<B: Backend> Mesh<B> {
     /// A node that is far behind its socket sends no pieces, since any neighbour may have sent bad
     /// ones. Without this call the mesh assumes that datagrams never wait.
     pub fn set_read_through(&mut self, at: Time) {
-        self.multicast.around.socket.set_read_through(at);
+        self.multicast.set_read_through(at);
     }
 
     /// The first half of [`handle_datagram`](Mesh::handle_datagram), for those who want to see
@@ -44,37 +40,18 @@ impl<B: Backend> Mesh<B> {
         from: impl Into<Route>,
         datagram: &'a mut [u8],
     ) -> Option<(PeerId, u64, Cow<'a, [u8]>)> {
-        if let Some(head) = DirectHead::parse(datagram) {
-            let Multicast { messages, config, around, out: Output { uplink, .. }, .. } =
-                &mut self.multicast;
-            let direct =
-                messages.handle_datagram(now, (from, head, datagram), config, around, uplink)?;
-            self.handle_direct(now, direct);
-            return None;
-        }
-        self.multicast.excuse_wait(now, datagram);
-        let incoming = self.multicast.overlay.handle_datagram(now, from, datagram);
-        self.follow_overlay(now);
-        if let Some(stray) = self.multicast.overlay.poll_stray() {
-            self.multicast.intake.handle_stray(
-                self.multicast.around.socket.read_through(now),
-                &stray,
-                &self.multicast.transfers,
-            );
-        }
-        incoming.map(|incoming| (incoming.peer, incoming.number, incoming.payload))
-    }
-
-    fn handle_direct(&mut self, now: Time, direct: Direct) {
-        if direct.is_for_votes() {
-            self.multicast.with_votes(|votes, node| votes.handle_direct(now, &direct, node));
-        } else if let Ok(frame) = Frame::parse(&direct.frame) {
-            self.handle_members_frame(now, (direct.from, direct.path), frame);
-        }
+        let incoming = self.multicast.handle_datagram(now, from, datagram);
+        self.follow_multicast(now);
+        incoming
     }
 
     /// Takes in a message, a question or an answer, whether it has come by link or directly.
-    fn handle_members_frame(&mut self, now: Time, from: (PeerId, ReplyPath), frame: Frame<'_>) {
+    pub(super) fn handle_members_frame(
+        &mut self,
+        now: Time,
+        from: (PeerId, ReplyPath),
+        frame: Frame<'_>,
+    ) {
         let ((peer, path), key) = (from, self.config.roster.member(from.0).key);
         match frame {
             Frame::Message(bytes) => {
@@ -141,75 +118,57 @@ impl<B: Backend> Mesh<B> {
     }
 
     fn handle_frame(&mut self, now: Time, peer: PeerId, number: u64, payload: &[u8]) {
-        let Some(slot) = self.multicast.around.neighbours.slot_of(peer) else { return };
-        self.multicast.around.neighbours.record_packet(now, slot, number);
-        // Refuse a frame above the MTU. Queues are bounded in frames, not bytes, and IP
-        // fragmentation would let each be forty times as long.
-        let fits = payload.len() <= max_frame_len(self.config.roster.mtu());
-        let (true, Ok(frame)) = (fits, Frame::parse(payload)) else {
-            self.multicast.out.counters.malformed_frames += 1;
-            return self.observe(now, peer, Observation::Malformed);
+        let Some((from, frame)) = self.multicast.read_frame(now, (peer, number), payload) else {
+            return self.follow_multicast(now);
         };
-        match frame {
-            Frame::Piece(..) => {}
-            Frame::Manifest { .. } => {
-                self.multicast.out.counters.manifest_bytes += payload.len() as u64
-            }
-            _ => self.multicast.out.counters.control_bytes += payload.len() as u64,
-        }
-        let from = Sender { slot, id: peer };
-        let neighbours = &self.multicast.around.neighbours;
+        let (slot, neighbours) = (from.slot, self.multicast.neighbours());
         let is_heeded = neighbours.heeds(slot, &frame)
             || !neighbours.is_open(slot)
                 && self.searches.heeds_follower(
                     now,
                     (slot, &frame),
-                    &self.multicast.transfers,
+                    self.multicast.transfers(),
                     neighbours,
                 );
         match frame {
-            _ if !is_heeded => {}
-            Frame::Header { .. } | Frame::Manifest { .. }
-                if self.multicast.around.scores.is_muted(now, peer) => {}
-            _ if !self.multicast.around.neighbours.allow_frame(now, slot, &frame) => {}
-            Frame::Piece(head, _) => {
-                let spacing =
-                    self.multicast.around.piece_spacing(self.multicast.config.usual_width());
-                let at = self.multicast.without_tick(now);
-                self.multicast.around.neighbours.record_run(at, slot, head.left, spacing);
-                self.handle_data(now, from, &frame, payload);
+            _ if !is_heeded || !self.multicast.admit_frame(now, from, &frame) => {}
+            Frame::Piece(..) | Frame::Manifest { .. } => {
+                let gained = |slot, is_live| self.fetcher.record_piece(slot, is_live);
+                self.multicast.handle_data(now, from, (&frame, payload), &self.table, gained);
             }
-            Frame::Manifest { .. } => self.handle_data(now, from, &frame, payload),
             Frame::Feedback(feedback) => self.handle_feedback(now, from, number, &feedback),
             Frame::Header { age, header } => self.handle_header(now, from, age, header),
             Frame::HeaderRequest(heights) => {
                 self.disputes.handle_request(slot, &heights);
-                let Multicast { transfers, out, .. } = &mut self.multicast;
-                answers::headers(now, from, &heights, (&self.table, transfers), &mut out.uplink);
+                let (transfers, mut links) = self.multicast.transfers_and_links();
+                answers::headers(now, from, &heights, (&self.table, transfers), &mut links);
             }
             Frame::Fingerprints(all) => {
                 let known = (&self.table, &self.disputes);
-                let Multicast { around, out: Output { uplink, .. }, .. } = &mut self.multicast;
-                comparisons::handle_fingerprints(now, from, &all, known, &around.neighbours, uplink)
+                comparisons::handle_fingerprints(
+                    now,
+                    from,
+                    &all,
+                    known,
+                    &mut self.multicast.links(),
+                )
             }
             Frame::Conflict(headers) => self.handle_conflict(now, from, headers),
             Frame::ConflictHeard(height, tag) => self.disputes.handle_heard(slot, (height, tag)),
-            Frame::Adverts(all) => {
-                all.into_iter().for_each(|advert| self.multicast.handle_advert(now, slot, advert))
-            }
+            Frame::Adverts(all) => self.multicast.handle_adverts(now, slot, all),
             Frame::Backlist(page) => {
                 self.inventories
                     .backlists()
                     .handle_page(slot, page, |height| self.table.lacks(height))
             }
-            Frame::Inventory(inventory) if !self.multicast.around.neighbours.is_source(slot) => {
+            Frame::Inventory(inventory) if !self.multicast.neighbours().is_source(slot) => {
                 self.inventories.backlists().handle_follower(slot, inventory)
             }
             Frame::Inventory(inventory) => self.inventories.handle_inventory(now, slot, inventory),
             Frame::Bulletins(bulletins) => {
                 let roster = &self.config.roster;
                 if self.bulletins.handle_bulletins::<B>(now, slot, bulletins, roster).is_err() {
-                    self.cut_off_forger(now, peer);
+                    self.multicast.cut_off_forger(now, peer);
                 }
             }
             Frame::Vouchers(vouchers) => self.handle_vouchers(now, from, vouchers),
@@ -220,10 +179,10 @@ impl<B: Backend> Mesh<B> {
             }
             Frame::Attestations(attestations) => self.handle_attestations(now, from, attestations),
             Frame::BulletinRequest(request) => {
-                let (roster, uplink) = (&self.config.roster, &mut self.multicast.out.uplink);
-                self.bulletins.handle_request(now, from, &request, roster, uplink);
+                let (roster, links) = (&self.config.roster, &mut self.multicast.links());
+                self.bulletins.handle_request(now, from, &request, roster, links);
             }
-            Frame::Unknown { .. } => self.observe(now, peer, Observation::Useless),
+            Frame::Unknown { .. } => self.multicast.blame(now, peer, Observation::Useless),
             Frame::Query(query) => self.handle_query(now, from, query),
             Frame::Offer { hops, header } => self.handle_offer(now, from, hops, header),
             Frame::Doubt { name, expected_ms } => {
@@ -235,7 +194,6 @@ impl<B: Backend> Mesh<B> {
                 self.searches.handle_generators(slot, name, generators);
                 self.search(now, name);
             }
-            Frame::Message(_) if !self.multicast.messages.allow_message(now, peer) => {}
             Frame::Message(_)
             | Frame::Poll(_)
             | Frame::PollAnswer(_)
@@ -249,14 +207,7 @@ impl<B: Backend> Mesh<B> {
             | Frame::Tallies(_)
             | Frame::NamesRequest(_)
             | Frame::Names(_) => self.handle_members_frame(now, (peer, ReplyPath::Link), frame),
-            Frame::Forward(datagram) => {
-                let reply = self
-                    .multicast
-                    .with_votes(|votes, node| votes.handle_forward(now, (peer, datagram), node));
-                if let Some(reply) = reply {
-                    self.handle_direct(now, reply);
-                }
-            }
+            Frame::Forward(datagram) => self.multicast.handle_forward(now, peer, datagram),
         }
         self.settle(now);
     }

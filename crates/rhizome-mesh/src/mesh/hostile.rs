@@ -10,12 +10,12 @@ use super::Mesh;
 impl<B: Backend> Mesh<B> {
     /// For the lab's hostile peers: makes every neighbour measure about this round trip.
     pub fn feign_rtt(&mut self, rtt: Duration) {
-        self.multicast.overlay.feign_rtt(rtt);
+        self.multicast.overlay_mut().feign_rtt(rtt);
     }
 
     /// For the lab's hostile peers: falsifies one link's reports.
     pub fn lie(&mut self, peer: PeerId, lies: rhizome_link::Lies) {
-        self.multicast.overlay.lie(peer, lies);
+        self.multicast.overlay_mut().lie(peer, lies);
     }
 
     /// For the lab's hostile peers: lifts a cut-off, so that the attack on that peer goes on.
@@ -25,6 +25,6 @@ impl<B: Backend> Mesh<B> {
 
     /// For the lab's hostile peers: lets every neighbour send at any rate, whatever is lost.
     pub fn grant_everything(&mut self) {
-        self.multicast.around.congestion.grant_everything();
+        self.multicast.grant_everything();
     }
 }

@@ -1,10 +1,8 @@
 //! Who leads which height, and who is about to.
 
 use bytes::Bytes;
-use rhizome_link::{PeerId, Time};
+use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::messages::votes::LEADERS_GREETED;
-use rhizome_multicast::trees::MAX_EXPECTED;
 use rhizome_overlay::{PublicKey, Schedule};
 use rhizome_wire::names::Height;
 
@@ -72,26 +70,11 @@ impl<B: Backend> Mesh<B> {
 
     /// Tells the trees and the votes who is about to produce.
     pub(super) fn review_leaders(&mut self, now: Time) {
-        let (position, newest) = (self.table.position().get(), self.table.newest());
-        let trees = &self.multicast.around.trees;
-        let height = trees.height(position, newest.unwrap_or_default());
-        let is_given = self.roster().schedule() == Schedule::Given;
-        if self.multicast.votes.greets_leaders(now, self.roster()) {
-            // Hosts differ in whether a position is a height that has begun or one that has ended.
-            let mut leaders = Vec::from(trees.named());
-            if leaders.is_empty() {
-                leaders = self.upcoming(height.below(), LEADERS_GREETED);
-            }
-            self.multicast.with_votes(|votes, node| votes.expect(now, &leaders, node));
-        }
-        let leaders = is_given.then(|| self.upcoming(height, MAX_EXPECTED));
-        self.multicast.around.trees.set_leaders(leaders);
-    }
-
-    fn upcoming(&self, height: Height, most: usize) -> Vec<PeerId> {
-        match self.roster().schedule() {
-            Schedule::Given => self.table.leaders.upcoming(height, most, self.roster()),
-            Schedule::Any | Schedule::Turns { .. } => self.roster().upcoming(height.0, most),
-        }
+        let (table, roster) = (&self.table, &self.config.roster);
+        let heights = (table.position().get(), table.newest().unwrap_or_default());
+        self.multicast.review_leaders(now, heights, |height, most| match roster.schedule() {
+            Schedule::Given => table.leaders.upcoming(height, most, roster),
+            Schedule::Any | Schedule::Turns { .. } => roster.upcoming(height.0, most),
+        });
     }
 }

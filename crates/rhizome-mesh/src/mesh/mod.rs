@@ -13,6 +13,7 @@ mod peers;
 mod position;
 mod publishing;
 mod readiness;
+mod reports;
 mod send_times;
 mod strangers;
 mod streaming;
@@ -24,12 +25,12 @@ use std::collections::VecDeque;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rhizome_link::Time;
-use rhizome_multicast::backend::{Backend, Verdict};
-use rhizome_multicast::job::{Done, Job, Opened, Outcome, Task};
+use rhizome_multicast::backend::Backend;
+use rhizome_multicast::job::{Done, Job};
 use rhizome_multicast::multicast::{Multicast, Remembered};
 use rhizome_multicast::time::Timer;
 use rhizome_multicast::transfer::InFlight;
-use rhizome_multicast::uplink::{Outgoing, Transmit};
+use rhizome_multicast::{Outgoing, Transmit};
 use rhizome_trace::{Decision, Quantity, Stage};
 use rhizome_wire::names::Height;
 
@@ -78,7 +79,7 @@ pub struct Mesh<B: Backend> {
     fetcher: Fetcher,
     inquiries: Inquiries,
     loads: Loads,
-    producer: Producer<B>,
+    producer: Producer,
     searches: Searches,
     strangers: strangers::Strangers,
     /// What the witnesses say of blocks that searches do not find.
@@ -99,7 +100,7 @@ impl<B: Backend> Mesh<B> {
         let Recovered { neighbours, cut_offs, rates, .. } = &recovered;
         let remembered = Remembered { neighbours, cut_offs, rates: *rates };
         let multicast = Multicast::new(now, (me, config.settings()), remembered, seed);
-        let around = &multicast.around;
+        let around = multicast.around();
         let stamp_offset = StdRng::from_seed(blake3::derive_key("rhizome 1 polls", &seed)).random();
         let table = Table::new(now, &recovered, &config);
         let mut mesh = Mesh {
@@ -114,7 +115,7 @@ impl<B: Backend> Mesh<B> {
             bulletins: Bulletins::recover::<B>(&recovered.bulletins, &config.roster),
             comparisons: Comparisons::default(),
             disputes: Disputes::new(&recovered),
-            fetcher: Fetcher::new(around.congestion.downlink_rate(), config.tuning.preview),
+            fetcher: Fetcher::new(around.downlink_rate(), config.tuning.preview),
             inquiries: Inquiries::default(),
             loads: Loads::default(),
             producer: Producer::new(config.identity.clone(), &seed, &recovered.segments),
@@ -145,98 +146,24 @@ impl<B: Backend> Mesh<B> {
     /// Gives fresh bytes from the operating system, from which handshakes then draw their secrets. Without them, whoever
     /// reads this process's memory can work out the keys of all its past links from the seed.
     pub fn set_entropy(&mut self, entropy: &[u8; 32]) {
-        self.multicast.overlay.set_entropy(entropy);
+        self.multicast.set_entropy(entropy);
     }
 
     /// Takes in the result of a job.
     pub fn handle_done(&mut self, now: Time, done: Done<B>) {
-        self.multicast.sampler.record_job(now - done.1);
-        let table = &mut self.table;
-        let Multicast { transfers, intake, around, out, .. } = &mut self.multicast;
-        match done.0 {
-            Outcome::Signed { header, bytes } if self.producer.is_signing(header.height()) => {
-                self.producer.signatures.handle_signed(header, bytes);
-                self.follow_signatures(now);
-            }
-            Outcome::Signed { header, bytes } => self.signed_rival(now, header, bytes),
-            Outcome::Contradicted { segment } => {
-                self.overtaken(now, segment);
-                self.follow_signatures(now);
-            }
-            Outcome::Segment { header, hasher } => {
-                if self.producer.streams.handle_signed(&header, hasher) {
-                    self.events.push_back(Event::Segment(header));
-                }
-            }
-            Outcome::Committed { block, first, manifests } => {
-                for (manifest, generation) in manifests.into_iter().zip(first..) {
-                    let Some(chunk) = self.producer.chunk(block, generation) else { break };
-                    let Some(transfer) = transfers.find_mut(block) else { break };
-                    let opened = Opened { manifest, commitments: None };
-                    transfer.add_manifest(now, generation, opened, around, &mut out.uplink);
-                    transfer.add_chunk(now, generation, chunk, around, &mut out.uplink);
-                    out.tasks.extend(transfer.block().parity_task());
-                    intake.finish(transfer, out);
-                }
-            }
-            Outcome::Parity { block, parity } => {
-                self.producer.handle_parity(block, parity);
-                self.commit_ahead(now);
-            }
-            Outcome::Header { from, header, born, signed } => {
-                if signed {
-                    self.disputes.handle_signed(now, &header, table, &mut self.events);
-                }
-                if self.gate.handle_verified(from, (&header, born), signed, table, around, out) {
-                    if header.is_segment() {
-                        self.handle_signed_segment(now, from, header, born);
-                    } else {
-                        self.list(now, header, born);
-                    }
-                }
-            }
-            Outcome::Manifest { from, block, generation, found } => intake.handle_manifest(
-                now,
-                (from, block, generation),
-                found,
-                transfers,
-                around,
-                out,
-            ),
-            Outcome::Verified { senders, verdicts } => {
-                // Cut-offs come first, so that nothing else in the batch is used of such a sender.
-                for (origin, _) in
-                    verdicts.iter().filter(|(_, verdict)| matches!(verdict, Verdict::Invalid))
-                {
-                    self.multicast.out.counters.bad_pieces += 1;
-                    self.cut_off(now, origin.sender, self.multicast.intake.cut_off(origin));
-                }
-                let Multicast { transfers, intake, around, out, .. } = &mut self.multicast;
-                intake.handle_batch(now, &senders, verdicts, transfers, around, out);
-            }
-            Outcome::Decoded { block, generation, chunk } => {
-                intake.handle_decoded(now, (block, generation), chunk, transfers, around, out)
-            }
-            Outcome::Restored { block, found } => {
-                intake.handle_restored(now, block, found, transfers, around, out)
-            }
-            Outcome::Hashed { block, matches } => self.hashed(now, block, matches),
-            Outcome::Unfinished => {}
-        }
+        self.multicast.handle_done(now, done);
         self.settle(now);
     }
 
     /// Does whatever is due. Calling it early does no harm.
     pub fn handle_timeout(&mut self, now: Time) {
         self.multicast.begin_turn(now);
-        self.multicast.overlay.handle_timeout(now);
-        self.follow_overlay(now);
-        if self.multicast.out.timers.has_expired(Timer::Upkeep, now) {
+        self.follow_multicast(now);
+        if self.multicast.is_due(now, Timer::Upkeep) {
             // First the neighbours, then the blocks that depend on them, then what is missing.
             self.review_conduct(now);
-            self.refresh_links(now);
             self.multicast.handle_upkeep(now);
-            self.settle(now);
+            self.follow_multicast(now);
             self.review_position(now);
             self.review_leaders(now);
             let heights = (self.table.position().get(), self.table.newest().unwrap_or_default());
@@ -251,20 +178,13 @@ impl<B: Backend> Mesh<B> {
             self.review_inquiries(now);
             self.review_searches(now);
         }
-        if self.multicast.out.timers.has_expired(Timer::Review, now) {
-            self.refresh_links(now);
+        if self.multicast.begin_review(now) {
             let is_committing = self.commit_ahead(now);
-            let is_arriving = self.fetcher.review_requests(now, &self.table, &mut self.multicast);
-            let next = if is_arriving || is_committing {
-                now + self.multicast.review_period()
-            } else {
-                Time::MAX
-            };
-            self.multicast.out.timers.set(Timer::Review, next);
+            let pulls = self.fetcher.pulls(now, &self.table, &self.multicast);
+            self.multicast.pull(now, pulls, is_committing);
         }
-        if now >= self.multicast.around.congestion.poll_timeout() {
-            self.refresh_links(now);
-        }
+        self.multicast.end_turn(now);
+        self.follow_multicast(now);
     }
 
     /// When [`handle_timeout`](Mesh::handle_timeout) and the `poll_*` methods are next needed.
@@ -280,27 +200,23 @@ impl<B: Backend> Mesh<B> {
 
     /// The next piece of work for a worker thread. Those given first matter most.
     pub fn poll_job(&mut self, now: Time) -> Option<Job<B>> {
-        let task = self
-            .poll_signing(now)
-            .or_else(|| self.producer.poll_segment(now, &self.table, &self.multicast));
-        task.or_else(|| self.multicast.poll_task(now)).map(|task| Job(task, now))
+        self.poll_signing(now)
+            .or_else(|| self.producer.poll_segment(now, &self.table, &self.multicast))
+            .or_else(|| self.multicast.poll_job(now))
     }
 
-    fn poll_signing(&mut self, now: Time) -> Option<Task<B>> {
-        let Multicast { transfers, around, .. } = &self.multicast;
-        let trace = &around.trace;
-        let task = self.producer.poll_signing(now, transfers, around)?;
-        if let Task::Sign { header, .. } = &task {
-            self.producer.signatures.expect(header.height);
-            let spreading = Vec::from_iter(transfers.spreading(now, around));
-            let count = spreading.iter().filter(|block| block.lacking > 0).count() as f64;
-            let InFlight { lacking, taken, .. } = spreading.into_iter().sum();
-            let inputs = [("lacking", lacking as f64), ("lately_taken", taken.into())];
-            let decision = Decision::new(count, count + 1.0, "the window had room", &inputs);
-            trace.decide(now, Quantity::InFlight, None, decision);
-            trace.stage(now, header.height.0, Stage::Signing);
-        }
-        Some(task)
+    fn poll_signing(&mut self, now: Time) -> Option<Job<B>> {
+        let signing = self.producer.poll_signing(now, &self.multicast)?;
+        let (height, trace) = (signing.header.height, self.multicast.recorder());
+        self.producer.signatures.expect(height);
+        let spreading = Vec::from_iter(self.multicast.spreading(now));
+        let count = spreading.iter().filter(|block| block.lacking > 0).count() as f64;
+        let InFlight { lacking, taken, .. } = spreading.into_iter().sum();
+        let inputs = [("lacking", lacking as f64), ("lately_taken", taken.into())];
+        let decision = Decision::new(count, count + 1.0, "the window had room", &inputs);
+        trace.decide(now, Quantity::InFlight, None, decision);
+        trace.stage(now, height.0, Stage::Signing);
+        Some(Job::sign(now, signing))
     }
 
     /// The next thing for the disk to do.

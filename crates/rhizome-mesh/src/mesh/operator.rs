@@ -20,9 +20,7 @@ use crate::table::retention;
 impl<B: Backend> Mesh<B> {
     /// Lets a peer that was cut off come back.
     pub fn lift_cut_off(&mut self, key: PublicKey) {
-        if let Some(peer) = self.multicast.around.scores.lift_cut_off(&self.config.roster, &key) {
-            self.multicast.overlay.unban(peer);
-        }
+        self.multicast.lift_cut_off(&key);
     }
 
     /// The settings in force.
@@ -38,35 +36,29 @@ impl<B: Backend> Mesh<B> {
     /// Says where a [contact](Config::contacts) with host names is now, its IP addresses included. Links that
     /// are up stay as they are.
     pub fn set_addresses(&mut self, peer: PeerId, addresses: Addresses) {
-        self.multicast.overlay.set_addresses(peer, addresses);
-        self.multicast.messages.silences.watch(peer);
+        self.multicast.set_addresses(peer, addresses);
     }
 
     /// The contacts with host names that have left a probe or a direct request unanswered for a second.
     /// Look their names up again.
     pub fn take_silent(&mut self, now: Time) -> Vec<PeerId> {
-        self.multicast
-            .overlay
-            .take_silent(now)
-            .chain(self.multicast.messages.silences.take(now))
-            .collect()
+        self.multicast.take_silent(now)
     }
 
     /// Names those of the node's listed addresses that its host has. Requests try each as their source.
     pub fn set_lines(&mut self, lines: Lines) {
-        self.multicast.overlay.set_lines(lines);
-        self.multicast.messages.lines = lines;
+        self.multicast.set_lines(lines);
     }
 
     /// Says that the socket can send a run in one piece. Each link tests that before it allows it.
     pub fn enable_offload(&mut self) {
-        self.multicast.overlay.enable_offload();
+        self.multicast.enable_offload();
     }
 
     /// Says whether the driver gives all jobs to workers that have cores of their own. Jobs that verify pieces are
     /// then longer, and more of them run at once.
     pub fn set_heavy_load(&mut self, is_heavy: bool) {
-        self.multicast.intake.set_heavy_load(is_heavy);
+        self.multicast.set_heavy_load(is_heavy);
     }
 
     /// Says how many bytes are free where the host stores blocks. Young blocks below the window then leave half of the
@@ -77,13 +69,12 @@ impl<B: Backend> Mesh<B> {
 
     /// Starts to look out for another process with this node's key. `process` is random and new at every start.
     pub fn watch_for_twins(&mut self, process: [u8; 8]) {
-        self.multicast.overlay.watch_for_twins(&self.config.identity, process);
+        self.multicast.watch_for_twins(process);
     }
 
     /// How many datagrams were dropped for this reason, on links or outside them.
     pub fn dropped(&self, reason: Dropped) -> u64 {
-        self.multicast.overlay.counters().dropped(reason)
-            + self.multicast.messages.counters.dropped(reason)
+        self.multicast.dropped(reason)
     }
 
     /// Changes to another roster of the same network. Links, trees and blocks that the change does
@@ -103,14 +94,9 @@ impl<B: Backend> Mesh<B> {
         pins: Vec<Pin>,
     ) -> Result<usize, ConfigError> {
         self.config = self.config.succeeded_by(next, pins)?;
-        self.multicast.config = self.config.settings();
-        let roster = Arc::clone(&self.config.roster);
-        self.multicast.overlay.set_peers(now, Arc::clone(&roster), &self.config.pins);
-        self.multicast.around.members = roster.len();
-        self.follow_overlay(now);
-
+        self.multicast.set_peers(now, self.config.settings());
+        self.follow_multicast(now);
         self.inventories.handle_roster(&self.config);
-        self.multicast.intake.set_roster(roster);
         let disowned = self.apply_roster(now);
         if self.epochs.status().is_some_and(|epoch| epoch.is_changing) {
             self.polls.renew(now);
@@ -142,13 +128,8 @@ impl<B: Backend> Mesh<B> {
         self.polls.given_up()
     }
 
-    /// Bans the members that are cut off, and counts the blocks that the roster disowns.
+    /// Shows the components the roster, and counts the blocks that it disowns.
     pub(super) fn apply_roster(&mut self, now: Time) -> usize {
-        for peer in self.multicast.around.scores.cut_off_members(&self.config.roster) {
-            self.ban(now, peer);
-        }
-        let has_only_followers = self.config.possible_sources() == 0;
-        self.multicast.around.congestion.set_heeds_all(has_only_followers);
         self.strangers.handle_roster();
         self.bulletins.handle_roster(&self.config.roster);
         let disowned = self.table.set_roster(now, &mut self.multicast);
@@ -158,7 +139,7 @@ impl<B: Backend> Mesh<B> {
         self.epochs.handle_roster(now, &self.config.roster, next_height);
         self.polls.handle_roster(
             now,
-            (&self.config, &self.multicast.around),
+            (&self.config, self.multicast.around()),
             self.epochs.office(),
             next_height,
         );
@@ -197,14 +178,14 @@ impl<B: Backend> Mesh<B> {
     /// The node at a glance.
     pub fn status(&self) -> Status {
         Status {
-            neighbours: self.multicast.around.neighbours.len(),
+            neighbours: self.multicast.neighbours().len(),
             newest_known: self.table.newest(),
             position: self.table.position().get(),
             is_crowded: retention::Room::of(&self.table).is_crowded(&self.table),
             missing: self.table.working().filter(|entry| !entry.is_held()).count(),
-            in_memory: self.multicast.transfers.len(),
-            uplink_mbit: in_mbit(self.multicast.around.congestion.uplink_rate()),
-            downlink_mbit: self.multicast.around.congestion.downlink_limit().map(in_mbit),
+            in_memory: self.multicast.transfers().len(),
+            uplink_mbit: in_mbit(self.multicast.around().uplink_rate()),
+            downlink_mbit: self.multicast.around().downlink_limit().map(in_mbit),
         }
     }
 
@@ -215,16 +196,16 @@ impl<B: Backend> Mesh<B> {
 
     /// The flight recorder.
     pub fn recorder(&self) -> &Recorder {
-        &self.multicast.around.trace
+        self.multicast.recorder()
     }
 
     /// Totals since the start.
     pub fn counters(&self) -> &Counters {
-        &self.multicast.out.counters
+        self.multicast.counters()
     }
 
     /// The layer below, for its counters.
     pub fn overlay(&self) -> &Overlay {
-        &self.multicast.overlay
+        self.multicast.overlay()
     }
 }

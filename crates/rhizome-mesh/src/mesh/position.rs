@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::multicast::Multicast;
 use rhizome_overlay::PublicKey;
 use rhizome_wire::names::Height;
 
@@ -42,7 +41,7 @@ impl<B: Backend> Mesh<B> {
     /// agree with other nodes' only if the roster has a [clock](crate::Roster::with_clock).
     pub fn handle_clock(&mut self, now: Time, unix_time: Duration) {
         self.searches.handle_clock(now, unix_time);
-        self.multicast.messages.handle_clock(unix_time);
+        self.multicast.handle_clock(unix_time);
         if let Some(clock) = self.config.roster.clock()
             && self.table.tick(Height(clock.position(unix_time)))
         {
@@ -60,22 +59,17 @@ impl<B: Backend> Mesh<B> {
     /// hint and never a permission. With none, the roster's schedule is followed. The judge is
     /// asked again.
     pub fn expect(&mut self, now: Time, producers: &[PublicKey]) {
-        self.multicast
-            .around
-            .trees
-            .expect(producers.iter().filter_map(|key| self.config.roster.find(key)));
+        self.multicast.expect(producers);
         self.reconsider_headers(now);
     }
 
     pub(super) fn review_position(&mut self, now: Time) {
         let table = &mut self.table;
         let config = &self.config;
-        let Multicast { around, out, .. } = &mut self.multicast;
-        let (neighbours, uplink) = (&around.neighbours, &mut out.uplink);
+        let links = &mut self.multicast.links();
         let position = table.position();
         let (newest, lead) = (self.polls.newest(position), self.polls.lead(position));
-        let named =
-            self.bulletins.handle_upkeep::<B>(now, config, (position, newest), neighbours, uplink);
+        let named = self.bulletins.handle_upkeep::<B>(now, config, (position, newest), links);
         table.save_entered(now);
         self.events.extend(self.bulletins.poll_save(now).map(Event::Bulletins));
         let has_moved = table.enter(named) | table.follow_members(newest, lead);

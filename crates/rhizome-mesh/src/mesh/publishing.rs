@@ -4,7 +4,6 @@ use bytes::Bytes;
 use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::job::BlockId;
-use rhizome_multicast::multicast::Multicast;
 use rhizome_trace::Stage;
 use rhizome_wire::header::{Header, SignedHeader};
 use rhizome_wire::names::{BlockName, Height};
@@ -29,14 +28,7 @@ impl<B: Backend> Mesh<B> {
         note: Bytes,
         bytes: Bytes,
     ) -> Result<(), PublishError> {
-        let (len, rate) = (B::block_len(&bytes), self.multicast.around.congestion.uplink_rate());
-        let draft = self.producer.draft(
-            height,
-            (note, len),
-            &self.multicast.config,
-            &self.multicast.around,
-            rate,
-        )?;
+        let draft = self.producer.draft(height, (note, B::block_len(&bytes)), &self.multicast)?;
         self.check_leader(height)?;
         // An earlier epoch may have confirmed a block at a height that this node has closed.
         let previous = self.epochs.closed().highest_up_to(height.below()).unwrap_or(Height::ZERO);
@@ -46,7 +38,7 @@ impl<B: Backend> Mesh<B> {
         let result =
             self.producer.sign(now, (draft, bytes), (&self.config, table), inventories, multicast);
         let refused = |error: PublishError| Stage::Refused(error.to_string().into());
-        self.multicast.around.trace.stage(
+        self.multicast.recorder().stage(
             now,
             height.0,
             result.map_or_else(refused, |()| Stage::Accepted),
@@ -93,15 +85,13 @@ impl<B: Backend> Mesh<B> {
         note: &Bytes,
         bytes: &Bytes,
     ) -> Result<(), PublishError> {
-        let (size, rate) =
-            ((note.clone(), B::block_len(bytes)), self.multicast.around.congestion.uplink_rate());
-        self.producer.draft(height, size, &self.multicast.config, &self.multicast.around, rate)?;
+        self.producer.draft(height, (note.clone(), B::block_len(bytes)), &self.multicast)?;
         self.check_leader(height)
     }
 
     /// Whether the schedule gives a height to this node, or may yet.
     pub fn may_lead(&self, height: Height) -> bool {
-        self.roster().may_produce(self.multicast.around.me, height.0)
+        self.roster().may_produce(self.multicast.around().me, height.0)
             && self.check_leader(height) != Err(PublishError::NotProducer)
     }
 
@@ -146,7 +136,7 @@ impl<B: Backend> Mesh<B> {
     ) -> Result<bool, PublishError> {
         let len = B::block_len(&bytes);
         let Some(header) =
-            self.producer.lost_header(height, len, (&self.table, &self.multicast.transfers))?
+            self.producer.lost_header(height, len, (&self.table, self.multicast.transfers()))?
         else {
             return Ok(false);
         };
@@ -166,24 +156,17 @@ impl<B: Backend> Mesh<B> {
         note: Bytes,
         bytes: Bytes,
     ) -> Result<(), PublishError> {
-        let (len, rate) = (B::block_len(&bytes), self.multicast.around.congestion.uplink_rate());
-        let draft = self.producer.draft(
-            height,
-            (note, len),
-            &self.multicast.config,
-            &self.multicast.around,
-            rate,
-        )?;
+        let draft = self.producer.draft(height, (note, B::block_len(&bytes)), &self.multicast)?;
         self.check_leader(height)?;
-        let task =
-            self.producer.sign_rival(draft, bytes, (&self.table, &self.multicast.transfers))?;
-        self.multicast.out.tasks.push_front(task);
+        let signing =
+            self.producer.sign_rival(draft, bytes, (&self.table, self.multicast.transfers()))?;
+        self.multicast.sign_first(signing);
         Ok(())
     }
 
     pub(super) fn signed_rival(&mut self, now: Time, header: SignedHeader, bytes: Bytes) {
         self.table.dispute(header.height(), Dispute::Rival);
-        if self.multicast.transfers.named(header.name()).next().is_none()
+        if self.multicast.transfers().named(header.name()).next().is_none()
             && let Some(id) = self.open_own(now, header, bytes)
         {
             self.go_live(now, id, now);
@@ -219,7 +202,7 @@ impl<B: Backend> Mesh<B> {
     }
 
     pub(super) fn signed(&mut self, now: Time, header: SignedHeader, bytes: Bytes) {
-        self.multicast.around.trace.stage(now, header.height().0, Stage::Saving);
+        self.multicast.recorder().stage(now, header.height().0, Stage::Saving);
         self.events.push_back(Event::Signed { header: header.clone(), bytes: bytes.clone() });
         if !self.producer.streams.hold_last(&header, &bytes) {
             self.open_own(now, header, bytes);
@@ -236,29 +219,22 @@ impl<B: Backend> Mesh<B> {
     ) -> Option<BlockId> {
         let Mesh { table, multicast, .. } = self;
         let generators = Bytes::copy_from_slice(header.fields().generators_in(table.roster())?);
-        if let Some(begun) = multicast.transfers.tagged(header.height(), header.tag()) {
+        if let Some(begun) = multicast.transfers().tagged(header.height(), header.tag()) {
             table.close(now, begun, multicast);
         }
         table.close_stream(now, header.height(), multicast);
         let (id, interval) =
             (table.open(now, header, generators, multicast), table.block_interval());
-        let Multicast { config, transfers, around, .. } = multicast;
-        table.alter(id, transfers, |transfer| {
-            self.producer.begin(transfer, bytes, interval, config, &around.neighbours)
-        })?;
+        let is_first = self.producer.is_signing(id.height);
+        table.alter(id, multicast, |multicast| multicast.produce(id, bytes, interval, is_first))?;
         self.follow_table(now);
         self.commit_ahead(now);
         Some(id)
     }
 
     pub(super) fn commit_ahead(&mut self, now: Time) -> bool {
-        let rate = self.multicast.around.congestion.uplink_rate();
-        self.producer.commit_ahead(
-            now,
-            (&self.table, &self.multicast.transfers),
-            rate,
-            &mut self.multicast.out.tasks,
-        )
+        // A rival waits until its height's block is stored, which takes all of that block's commitments.
+        self.multicast.commit_ahead(now, |name| self.table.has_asked_for_rival(name))
     }
 
     /// Says that the window need not keep the block at `height` for other nodes' sake: enough of them
@@ -324,7 +300,7 @@ impl<B: Backend> Mesh<B> {
 
     /// The mean share of packets that this node's links lose, each in its worse direction.
     pub fn mean_loss(&self) -> f32 {
-        let links = self.multicast.around.neighbours.sources().map(|(_, source)| &source.link);
+        let links = self.multicast.neighbours().sources().map(|(_, source)| &source.link);
         let losses = links.map(|link| link.loss_in.max(link.loss_out));
         losses.clone().sum::<f32>() / losses.count().max(1) as f32
     }

@@ -2,13 +2,12 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::messages::ReplyPath;
-use rhizome_multicast::multicast::Multicast;
-use rhizome_multicast::output::Output;
 use rhizome_multicast::slot::Sender;
 use rhizome_overlay::Standing;
 use rhizome_wire::names::Height;
@@ -19,7 +18,10 @@ use crate::config::READY_WINDOW;
 use crate::event::Event;
 use crate::polls::{Holdings, Word};
 use crate::report::NotReady;
-use crate::table::{Entry, retention};
+use crate::table::{Entry, Role, retention};
+
+/// A neighbour that holds a block has said so within this time of the block's header.
+const OFFERED_WITHIN: Duration = Duration::from_secs(1);
 
 impl<B: Backend> Mesh<B> {
     /// Whether the node has neighbours, and has the newest blocks that were confirmed anywhere up to 5 s ago,
@@ -115,7 +117,7 @@ impl<B: Backend> Mesh<B> {
         if !self.may_deny() {
             return Err(NotReady::Undeniable);
         } else if lacking
-            .and_then(|entry| entry.transfer(&self.multicast.transfers))
+            .and_then(|entry| entry.transfer(self.multicast.transfers()))
             .is_some_and(|transfer| transfer.is_arriving(since))
         {
             return Err(NotReady::Parts);
@@ -135,7 +137,7 @@ impl<B: Backend> Mesh<B> {
         (newest, lagging): (usize, usize),
         may_matter: impl Fn(&Entry) -> bool,
     ) -> Result<(), NotReady> {
-        let neighbours = self.multicast.around.neighbours.sources().count();
+        let neighbours = self.multicast.neighbours().sources().count();
         if neighbours == 0 && self.config.possible_sources() > 0 {
             return Err(NotReady::NoNeighbours);
         }
@@ -150,13 +152,71 @@ impl<B: Backend> Mesh<B> {
             self.inventories.is_informed(now, neighbours)?;
         }
         is_abreast?;
-        self.fetcher.has_caught_up(
-            now,
-            (&self.table, &self.multicast.transfers),
-            &self.inventories,
-            (neighbours, newest),
-            may_matter,
-        )
+        self.has_newest(now, (neighbours, newest), may_matter)
+    }
+
+    /// Whether a synced node has the newest blocks that are to be had from so many neighbours. Unless most of
+    /// them offer a block, it counts only if it `may_matter`.
+    fn has_newest(
+        &self,
+        now: Time,
+        (neighbours, newest): (usize, usize),
+        may_matter: impl Fn(&Entry) -> bool,
+    ) -> Result<(), NotReady> {
+        let (table, inventories, transfers) =
+            (&self.table, &self.inventories, self.multicast.transfers());
+        let wanted = table.newest_first().filter(|entry| entry.role == Role::Wanted);
+        let to_be_had = wanted.filter(|entry| {
+            let (holders, block) = (inventories.holders(entry.height()), entry.block(transfers));
+            let is_missed = match block.filter(|block| block.is_live(now)) {
+                // A live block counts as missed only if it was opened before this node had synced.
+                // Its age cannot tell, because the ages that neighbours give are not trusted that far.
+                Some(block) => {
+                    entry.is_delivered || Some(block.opened_at()) <= inventories.synced_at()
+                }
+                None => !holders.is_empty(),
+            };
+            // A block that nobody can supply must not keep a node unready for ever, nor take the
+            // place of one that somebody can. But a hostile few cannot fake the offers of most
+            // neighbours: if such a block does not come, the trouble is this node's own.
+            let fails = entry.failures >= 2
+                || self.fetcher.is_overdue(now, entry, transfers)
+                || !may_matter(entry);
+            // An offer names only a height, so it may be of another block where members are known to have one.
+            let has_other = entry.is_spoilt() || !entry.refused.is_empty();
+            let do_most_offer = holders.len() * 2 > neighbours && !has_other;
+            if entry.is_held() {
+                entry.counts()
+            } else {
+                entry.is_awaited() && is_missed && (!fails || do_most_offer)
+            }
+        });
+        match to_be_had.take(newest).filter(|entry| !entry.is_held()).count() {
+            0 => Ok(()),
+            missing => Err(NotReady::CatchingUp { missing }),
+        }
+    }
+
+    /// The heights whose blocks the neighbours seem unable to supply, highest first.
+    pub(super) fn stuck(&self, now: Time) -> Vec<Height> {
+        let Mesh { table, inventories, gate, .. } = self;
+        let transfers = self.multicast.transfers();
+        let stuck = table.working().rev().filter(|entry| entry.is_out_of_reach(transfers)).filter(
+            |entry| {
+                let is_unoffered = now - entry.listed_at >= OFFERED_WITHIN
+                    && !inventories.is_on_offer(entry.height())
+                    && !entry.transfer(transfers).is_some_and(|transfer| transfer.is_arriving(now));
+                is_unoffered
+                    || entry.role == Role::Cancelled
+                    || entry.is_spoilt()
+                    || entry.is_disputed()
+                    || entry.failures >= 2
+                    || self.fetcher.is_overdue(now, entry, transfers)
+                    || gate.has_turned_down(entry.height(), table)
+            },
+        );
+        let stuck = BTreeSet::from_iter(stuck.map(Entry::height).chain(gate.in_doubt(table)));
+        stuck.into_iter().rev().collect()
     }
 
     pub(super) fn review_polls(&mut self, now: Time) {
@@ -164,7 +224,7 @@ impl<B: Backend> Mesh<B> {
         let own = Holdings { table: &self.table, gate: &self.gate };
         self.polls.handle_upkeep(
             now,
-            (&self.config, &self.multicast.around),
+            (&self.config, self.multicast.around()),
             self.epochs.office(),
             &own,
         );
@@ -195,12 +255,12 @@ impl<B: Backend> Mesh<B> {
 
     fn send_vouchers(&mut self, now: Time) {
         let config = &self.config;
-        let Multicast { around, out, .. } = &mut self.multicast;
-        let neighbours = around.neighbours.iter().map(|(slot, neighbour)| (slot, neighbour.id));
+        let mut links = self.multicast.links();
+        let neighbours = links.neighbours.iter().map(|(slot, neighbour)| (slot, neighbour.id));
         let public = neighbours.filter(|&(_, id)| config.roster.standing(id) == Standing::Public);
         let own = (config, &self.epochs.post(), &self.table);
         for (peer, vouchers) in self.polls.poll_vouchers::<B>(now, own, public) {
-            out.uplink.queue_rider(peer, &Frame::Vouchers(vouchers));
+            links.send_along(peer, &Frame::Vouchers(vouchers));
         }
     }
 
@@ -208,7 +268,7 @@ impl<B: Backend> Mesh<B> {
         let own = Holdings { table: &self.table, gate: &self.gate };
         let network = self.config.roster.network_id();
         if self.polls.handle_vouchers::<B>(now, (from.slot, vouchers), &network, &own).is_err() {
-            self.cut_off_forger(now, from.id);
+            self.multicast.cut_off_forger(now, from.id);
         }
     }
 
@@ -278,14 +338,13 @@ impl<B: Backend> Mesh<B> {
     pub(super) fn review_catch_up(&mut self, now: Time) {
         let Mesh { table, inventories, .. } = self;
         let config = &self.config;
-        let Multicast { transfers, around, out, rng, .. } = &mut self.multicast;
-        let (neighbours, uplink) = (&around.neighbours, &mut out.uplink);
-        inventories.send(now, table.position().get(), table.heights(), neighbours, uplink);
+        let links = &mut self.multicast.links();
+        inventories.send(now, table.position().get(), table.heights(), links);
         let lacking = |slot, inventory: &_| self.gate.lacking(slot, inventory, table, config);
-        inventories.request_headers(now, lacking, neighbours, uplink, rng);
-        self.comparisons.handle_upkeep(now, (table, &self.disputes), neighbours, uplink, rng);
-        self.disputes.handle_upkeep(now, table.floor(), neighbours, uplink);
-        let resent = self.producer.poll_resend(now, (table, transfers), inventories, around);
+        inventories.request_headers(now, lacking, links);
+        self.comparisons.handle_upkeep(now, (table, &self.disputes), links);
+        self.disputes.handle_upkeep(now, table.floor(), links);
+        let resent = self.producer.poll_resend(now, table, inventories, &self.multicast);
         self.events.extend(resent.map(|name| Event::Load { name }));
         self.fetcher.handle_upkeep(now, table, inventories, &mut self.multicast);
         self.review_backlists(now);
@@ -294,10 +353,10 @@ impl<B: Backend> Mesh<B> {
 
     fn review_backlists(&mut self, now: Time) {
         let Mesh { table, gate, inventories, .. } = self;
-        let Multicast { around, out: Output { uplink, .. }, rng, .. } = &mut self.multicast;
+        let mut links = self.multicast.links();
         if (Inventory { heights: table.heights(), ..Inventory::default() }).is_full() {
             let heights_from = |first| table.heights_from(first);
-            inventories.backlists().send(now, heights_from, &around.neighbours, uplink);
+            inventories.backlists().send(now, heights_from, &mut links);
         }
         // The newest headers come first, and show how many older ones the window has room for.
         if inventories.synced(now).is_err() {
@@ -305,7 +364,7 @@ impl<B: Backend> Mesh<B> {
         }
         let takes_tail = !table.has_enough_to_fetch(inventories);
         let waits_for_host = retention::waits_for_host(table);
-        for (slot, neighbour) in around.neighbours.sources() {
+        for (slot, neighbour) in links.neighbours.sources() {
             let Some(lowest) = inventories.lowest(slot) else { continue };
             let is_news = |&height: &Height| {
                 height < lowest && table.lacks(height) && !gate.has_shown(slot, height)
@@ -316,7 +375,7 @@ impl<B: Backend> Mesh<B> {
                 // Any other header would only wait in the gate.
                 retention::around_host(table, inventories.backlists().heights(slot))
                     .filter(is_news)
-                    .sample(rng, MAX_ASKED)
+                    .sample(links.rng, MAX_ASKED)
             } else if !next.is_empty() {
                 next
             } else {
@@ -328,10 +387,10 @@ impl<B: Backend> Mesh<B> {
                     is_news(&height) && if height < passed { *takes_passed } else { *takes_others }
                 };
                 let above = if takes_tail { Height::ZERO } else { table.edge() };
-                inventories.backlists().poll_request(slot, (above, wants), rng)
+                inventories.backlists().poll_request(slot, (above, wants), links.rng)
             };
             if !heights.is_empty() {
-                uplink.queue_control(neighbour.id, &Frame::HeaderRequest(heights));
+                links.send(neighbour.id, &Frame::HeaderRequest(heights));
             }
         }
     }

@@ -4,7 +4,7 @@ use rhizome_link::{Budget, PeerId, Time};
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::messages::ReplyPath;
 use rhizome_multicast::slot::Sender;
-use rhizome_overlay::{Roster, Standing};
+use rhizome_overlay::Standing;
 use rhizome_wire::wire::{
     Attestation, AttestationRequest, Attestations, Digest, Frame, Phase, Poll, PollAnswer, Post,
     Token,
@@ -47,18 +47,16 @@ impl<B: Backend> Mesh<B> {
             return;
         };
         relay.set_attesters(self.attesters());
-        let me = self.multicast.around.me;
+        let me = self.multicast.around().me;
         if self.config.is_open_follower() {
-            for (peer, challenge) in
-                relay.poll_challenges(now, me, &self.multicast.around.neighbours)
-            {
-                self.multicast.out.uplink.queue_rider(peer, &challenge);
+            for (peer, challenge) in relay.poll_challenges(now, me, self.multicast.neighbours()) {
+                self.multicast.links().send_along(peer, &challenge);
             }
             if !self.polls.is_stale(now) {
-                self.multicast.overlay.record_up_to_date(now);
+                self.multicast.record_up_to_date(now);
             }
         } else {
-            for (key, request) in relay.poll_requests(now, me, &self.multicast.around.neighbours) {
+            for (key, request) in relay.poll_requests(now, me, self.multicast.neighbours()) {
                 let Some(witness) = self.roster().find(&key) else { continue };
                 if witness != me {
                     self.multicast.ask(now, witness, &Frame::AttestationRequest(request));
@@ -67,8 +65,8 @@ impl<B: Backend> Mesh<B> {
                 }
             }
         }
-        for (peer, frame) in relay.poll_attestations(now, &self.multicast.around.neighbours) {
-            self.multicast.out.uplink.queue_control(peer, &frame);
+        for (peer, frame) in relay.poll_attestations(now, self.multicast.neighbours()) {
+            self.multicast.links().send(peer, &frame);
         }
         self.strangers.relay = Some(relay);
     }
@@ -127,11 +125,11 @@ impl<B: Backend> Mesh<B> {
         attestation: Attestation,
     ) {
         let key = self.roster().member(from).key;
-        if self.roster().standing(self.multicast.around.me) == Standing::Public
+        if self.roster().standing(self.multicast.around().me) == Standing::Public
             && let Some(relay) = &mut self.strangers.relay
             && relay.handle_answer::<B>(now, &key, root, attestation).is_err()
         {
-            self.cut_off_forger(now, from);
+            self.multicast.cut_off_forger(now, from);
         }
     }
 
@@ -142,7 +140,7 @@ impl<B: Backend> Mesh<B> {
             return;
         };
         let Ok(news) = relay.handle_attestations::<B>(now, from.slot, frame) else {
-            return self.cut_off_forger(now, from.id);
+            return self.multicast.cut_off_forger(now, from.id);
         };
         let own = Holdings { table: &self.table, gate: &self.gate };
         for (key, as_of, attestation) in news {
@@ -168,13 +166,5 @@ impl<B: Backend> Mesh<B> {
                 self.polls.handle_answer(now, witness, &answer, &own);
             }
         }
-    }
-
-    /// Cuts off a stranger on the strangers' own list, which is not saved.
-    pub(super) fn cut_off_stranger(&mut self, now: Time, peer: PeerId) {
-        debug_assert!(Roster::is_stranger(peer));
-        self.multicast.around.scores.cut_off_stranger(peer);
-        self.multicast.overlay.ban(now, peer);
-        self.follow_overlay(now);
     }
 }

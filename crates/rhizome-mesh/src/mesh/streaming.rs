@@ -3,13 +3,11 @@
 use bytes::Bytes;
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::multicast::Multicast;
 use rhizome_multicast::slot::Sender;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockName, Height};
 
 use super::Mesh;
-use crate::answers;
 use crate::event::{Beginning, Event};
 use crate::produce::StreamId;
 use crate::report::PublishError;
@@ -27,14 +25,7 @@ impl<B: Backend> Mesh<B> {
         note: Bytes,
     ) -> Result<StreamId, PublishError> {
         self.review_streams(now);
-        let Multicast { config, around, .. } = &self.multicast;
-        self.producer.draft(
-            height,
-            (note.clone(), 1),
-            config,
-            around,
-            around.congestion.uplink_rate(),
-        )?;
+        self.producer.draft(height, (note.clone(), 1), &self.multicast)?;
         self.check_leader(height)?;
         self.producer.check_height(height, &self.table)?;
         self.producer.streams.open(height, note)
@@ -61,7 +52,7 @@ impl<B: Backend> Mesh<B> {
 
     /// What is here of a block that is still being built, as far as a segment vouches for it.
     pub fn beginning(&self, height: Height) -> Option<Beginning> {
-        self.table.beginning(height, &self.multicast.transfers)
+        self.table.beginning(height, self.multicast.transfers())
     }
 
     /// The disk's answer to [`Event::Segment`]. After a failure the block goes whole.
@@ -76,8 +67,8 @@ impl<B: Backend> Mesh<B> {
         } else {
             self.open_own(now, segment, Bytes::new()).inspect(|&id| self.go_live(now, id, now))
         };
-        match id.and_then(|id| self.multicast.transfers.find(id)) {
-            Some(transfer) => self.producer.handle_segment(transfer.block(), chunks),
+        match id.filter(|&id| self.multicast.transfers().find(id).is_some()) {
+            Some(id) => self.multicast.produce_segment(id, chunks),
             None => self.give_stream_up(now),
         }
         self.follow_table(now);
@@ -93,11 +84,8 @@ impl<B: Backend> Mesh<B> {
                 self.table.block_interval(),
                 self.table.finish_own(now, &header, &mut self.multicast),
             );
-            let Multicast { config, transfers, around, .. } = &mut self.multicast;
-            match grown.and_then(|id| transfers.find_mut(id)) {
-                Some(transfer) => {
-                    self.producer.handle_last(transfer, bytes, interval, config, &around.neighbours)
-                }
+            match grown.filter(|&id| self.multicast.transfers().find(id).is_some()) {
+                Some(id) => self.multicast.produce_last(id, bytes, interval),
                 None => _ = self.open_own(now, header, bytes),
             }
             self.commit_ahead(now);
@@ -144,16 +132,13 @@ impl<B: Backend> Mesh<B> {
         born: Option<Time>,
     ) {
         let is_of_use = self.has_use_for(&segment, born);
-        let Multicast { transfers, around, out, .. } = &mut self.multicast;
-        let known = transfers.addressed(segment.height(), segment.tag());
-        let is_taken = match known.and_then(|id| transfers.find_mut(id)) {
-            Some(transfer) => is_of_use || transfer.acknowledge_header(now, from.slot, around),
-            None => is_of_use,
-        };
+        let known = self.multicast.transfers().addressed(segment.height(), segment.tag());
+        let is_taken = is_of_use
+            || known.is_some_and(|id| self.multicast.acknowledge_header(now, id, from.slot));
         if !is_taken {
-            answers::cancellation(now, from.slot, &segment, around, &mut out.uplink);
+            self.multicast.links().decline(now, from.slot, &segment);
         } else if is_of_use {
-            self.gate.verify(from.id, segment, born, out);
+            self.gate.verify(from.id, segment, born, &mut self.multicast);
         }
     }
 
@@ -177,14 +162,8 @@ impl<B: Backend> Mesh<B> {
             self.follow_table(now);
         } else {
             table.bar_stream(&segment, Vec::new());
-            if let Some(slot) = multicast.around.neighbours.slot_of(from) {
-                answers::cancellation(
-                    now,
-                    slot,
-                    &segment,
-                    &multicast.around,
-                    &mut multicast.out.uplink,
-                );
+            if let Some(slot) = multicast.neighbours().slot_of(from) {
+                multicast.links().decline(now, slot, &segment);
             }
         }
     }

@@ -17,16 +17,16 @@ impl<B: Backend> Mesh<B> {
         topic: &Topic,
         data: &[u8],
     ) -> Result<(), VoteError> {
-        self.multicast.with_votes(|votes, node| votes.send(now, to, (topic, data), node))
+        self.multicast.send_vote(now, to, (topic, data))
     }
 
     /// The next vote that has arrived.
     pub fn poll_vote(&mut self) -> Option<Vote> {
-        self.multicast.votes.poll_vote()
+        self.multicast.poll_vote()
     }
 
     /// The votes' totals since the start.
     pub fn vote_counters(&self) -> VoteCounters {
-        self.multicast.votes.counters
+        self.multicast.vote_counters()
     }
 }

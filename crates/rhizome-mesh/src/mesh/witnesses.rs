@@ -137,7 +137,7 @@ impl<B: Backend> Mesh<B> {
 
     /// Hands the host a block that has come by hash, if this node owes it to its office.
     pub(super) fn inherit_if_whole(&mut self, name: BlockName) {
-        let mut blocks = self.multicast.transfers.named(name).map(Transfer::block);
+        let mut blocks = self.multicast.transfers().named(name).map(Transfer::block);
         let whole = blocks.find(|block| {
             block.stage() == Stage::Stored && self.heir.takes(block.header(), &self.table)
         });

@@ -24,7 +24,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
-use rhizome_multicast::neighbourhood::Neighbourhood;
+use rhizome_multicast::Around;
 use rhizome_multicast::slot::Slot;
 use rhizome_multicast::time::{FROZEN_AFTER, STALE_AFTER};
 use rhizome_overlay::{PublicKey, Signatures, Votes};
@@ -92,7 +92,7 @@ impl Polls {
     /// [`Self::handle_roster`] must follow.
     pub fn new(
         now: Time,
-        (config, around): (&Config, &Neighbourhood),
+        (config, around): (&Config, Around<'_>),
         offset: u64,
         sample: Sample,
     ) -> Polls {
@@ -116,7 +116,7 @@ impl Polls {
     pub fn handle_roster(
         &mut self,
         now: Time,
-        (config, around): (&Config, &Neighbourhood),
+        (config, around): (&Config, Around<'_>),
         office: Office<'_>,
         height: Height,
     ) {
@@ -362,11 +362,11 @@ impl Polls {
     pub fn handle_upkeep(
         &mut self,
         now: Time,
-        (config, around): (&Config, &Neighbourhood),
+        (config, around): (&Config, Around<'_>),
         office: Office<'_>,
         own: &Holdings<'_>,
     ) {
-        let cut_off = around.scores.cut_off_members(&config.roster);
+        let cut_off = around.cut_off_members(&config.roster);
         self.asker.cut_off = cut_off.into_iter().map(|id| config.roster.member(id).key).collect();
         if self.basis != basis(config, office, own.next_height()) {
             self.handle_roster(now, (config, around), office, own.next_height());

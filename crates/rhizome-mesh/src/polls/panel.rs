@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rhizome_link::PeerId;
-use rhizome_multicast::neighbourhood::Neighbourhood;
+use rhizome_multicast::Around;
 use rhizome_overlay::{Finality, PublicKey, Roster, Standing, Votes, WitnessSet};
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Digest, Phase, Post};
@@ -64,7 +64,7 @@ impl Panel {
     /// The panel on whose word a node denies a block around a height.
     pub fn of(
         config: &Config,
-        around: &Neighbourhood,
+        around: Around<'_>,
         (office, sample): (Office<'_>, &Sample),
         height: Height,
     ) -> Panel {
@@ -121,7 +121,7 @@ impl Panel {
 
     /// The pins that are nearest to the public members, while half of those are linked, and otherwise all that
     /// can be sources. Pins without a link count too, or a cut would leave the say to any one that remains.
-    pub fn of_pins(config: &Config, around: &Neighbourhood) -> Panel {
+    pub fn of_pins(config: &Config, around: Around<'_>) -> Panel {
         let (roster, own) = (&config.roster, config.roster.standing(around.me));
         let linked =
             around.neighbours.sources().map(|(_, pin)| (pin.id, roster.member(pin.id).key));

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use rhizome_codec::Geometry;
 use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::job::Task;
+use rhizome_multicast::job::Job;
 use rhizome_overlay::Identity;
 use rhizome_wire::header::{Header, SignedHeader, Stream};
 use rhizome_wire::names::Height;
@@ -167,14 +167,15 @@ impl Streams {
         })
     }
 
-    /// The job that signs a segment which is [due](Self::due), given the draft for a block of its length.
+    /// The job that signs a segment which is [due](Self::due), given the draft for a block of its length, and
+    /// for how long the segment fills the uplink.
     pub fn sign<B: Backend>(
         &mut self,
         now: Time,
         id: StreamId,
         draft: Header,
         identity: &Identity,
-    ) -> Option<Task<B>> {
+    ) -> Option<(Job<B>, Duration)> {
         let geometry = draft.geometry.with_parity(0).ok()?.streamed();
         let hub = self.newest(id.height).map_or(draft.hub, |newest| newest.fields().hub);
         let stream = Some(Stream { nonce: id.nonce, is_open: true });
@@ -200,7 +201,8 @@ impl Streams {
         let chunks =
             Vec::from_iter(added.map(|index| B::take_chunk(&mut supply.parts, geometry, index)));
         leaving.chunks.extend_from_slice(&chunks);
-        Some(Task::Segment { identity: identity.clone(), header, hasher, chunks })
+        let sending_time = header.pace * chunks.len() as u32;
+        Some((Job::sign_segment(now, identity.clone(), header, (hasher, chunks)), sending_time))
     }
 
     /// A worker has signed a segment. Returns whether to save it. If not, nobody ever sees it.

@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_link::{Budget, Time};
+use rhizome_multicast::Links;
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::neighbours::Neighbours;
 use rhizome_multicast::slot::{Slot, SlotSet, Slots};
 use rhizome_multicast::time::REPEAT_EVERY;
 use rhizome_multicast::transfer::Assembly;
-use rhizome_multicast::uplink::Uplink;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::BlockName;
 use rhizome_wire::wire::{Flood, Frame, Query, Tag};
@@ -348,8 +347,7 @@ impl Search {
         now: Time,
         name: BlockName,
         (sign, unsigned): (impl FnOnce(u32) -> Option<Flood>, &mut Budget),
-        neighbours: &Neighbours,
-        uplink: &mut Uplink,
+        links: &mut Links<'_>,
     ) {
         if now < self.query_at {
             return;
@@ -374,7 +372,7 @@ impl Search {
         self.queries_left = self.queries_left.saturating_sub(1);
         self.query_at = now + REPEAT_EVERY;
         let query = Frame::Query(Query { name, flood: self.flood });
-        neighbours.iter().for_each(|(_, neighbour)| uplink.queue_control(neighbour.id, &query));
+        links.send_to_all(&query);
     }
 
     // ---- Doubts ----
@@ -392,22 +390,23 @@ impl Search {
         &mut self,
         now: Time,
         (name, is_old): (BlockName, bool),
-        neighbours: &Neighbours,
-        uplink: &mut Uplink,
+        links: &mut Links<'_>,
     ) {
         if self.lookup == Lookup::Done || self.is_held() {
             self.sure_at = now;
         }
-        let is_any_silent = || neighbours.iter().any(|(_, neighbour)| neighbour.is_silent(now));
+        let is_any_silent =
+            || links.neighbours.iter().any(|(_, neighbour)| neighbour.is_silent(now));
         if now - self.sure_at >= LOOKS_WITHIN || is_old && self.is_flooded() && is_any_silent() {
             self.handle_doubt(now);
         }
         if !self.doubt.poll(now) || self.is_held() || self.best().is_some() {
             return;
         }
-        for (slot, asker) in neighbours.iter().filter(|&(slot, _)| self.askers.contains(slot)) {
-            if uplink.allow_reply(now, slot) {
-                uplink.queue_control(asker.id, &Frame::Doubt { name, expected_ms: 0 });
+        for (slot, asker) in links.neighbours.iter().filter(|&(slot, _)| self.askers.contains(slot))
+        {
+            if links.allow_reply(now, slot) {
+                links.send(asker.id, &Frame::Doubt { name, expected_ms: 0 });
             }
         }
     }
@@ -453,11 +452,12 @@ impl Search {
     }
 
     /// Asks for the generators that the roster lacks, of each neighbour whose offer names such.
-    pub fn request_generators(&self, now: Time, neighbours: &Neighbours, uplink: &mut Uplink) {
+    pub fn request_generators(&self, now: Time, links: &mut Links<'_>) {
         for (slot, offer) in self.offers.iter().filter(|(_, offer)| offer.generators.is_none()) {
-            if let Some(neighbour) = neighbours.get(slot).filter(|_| uplink.allow_reply(now, slot))
+            if let Some(neighbour) =
+                links.neighbours.get(slot).filter(|_| links.allow_reply(now, slot))
             {
-                uplink.queue_control(neighbour.id, &Frame::GeneratorsRequest(offer.header.name()));
+                links.send(neighbour.id, &Frame::GeneratorsRequest(offer.header.name()));
             }
         }
     }
@@ -468,7 +468,7 @@ impl Search {
         self.askers.contains(slot) && headers.any(|header| header.tag() == tag)
     }
 
-    pub fn send_offers(&mut self, now: Time, neighbours: &Neighbours, uplink: &mut Uplink) {
+    pub fn send_offers(&mut self, now: Time, links: &mut Links<'_>) {
         if self.held.is_none() && self.best().is_none() {
             return;
         }
@@ -477,12 +477,11 @@ impl Search {
             (to, self.offer_at) = (self.askers, now + REPEAT_EVERY);
             self.offers_left -= 1;
         }
-        for (slot, neighbour) in neighbours.iter().filter(|&(slot, _)| to.contains(slot)) {
+        for (slot, neighbour) in links.neighbours.iter().filter(|&(slot, _)| to.contains(slot)) {
             if let Some((Rank { hops, .. }, header)) = self.offer_for(slot)
-                && uplink.allow_reply(now, slot)
+                && links.allow_reply(now, slot)
             {
-                uplink
-                    .queue_control(neighbour.id, &Frame::Offer { hops, header: header.as_bytes() });
+                links.send(neighbour.id, &Frame::Offer { hops, header: header.as_bytes() });
             }
         }
     }

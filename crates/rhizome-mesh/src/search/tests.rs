@@ -7,7 +7,7 @@ use rhizome_wire::wire::{Flood, Frame};
 use super::floods::FLOOD_BURST;
 use super::*;
 use crate::event::Recovered;
-use crate::fixtures::{ME, at, config, header, identity, multicast, peer};
+use crate::fixtures::{ME, at, config, header, identity, multicast, peer, sent};
 
 /// A node that holds no block, usually with three neighbours.
 struct Node {
@@ -24,11 +24,9 @@ impl Node {
     fn with_neighbours(count: usize) -> Node {
         let config = config(ME);
         let table = Table::new(at(0), &Recovered::default(), &config);
-        let (mut searches, mut multicast) =
-            (Searches::default(), multicast(config, &vec![20; count]));
+        let (mut searches, multicast) = (Searches::default(), multicast(config, &vec![20; count]));
         for slot in 0..count {
             searches.join(slot);
-            multicast.out.uplink.join(slot);
         }
         Node { searches, table, multicast }
     }
@@ -38,7 +36,7 @@ impl Node {
     }
 
     fn flooded_at(&self, asker: PeerId, name: BlockName, asked_ms: u64) -> Query {
-        let digest = Query::digest(&self.multicast.config.roster.network_id(), name, asked_ms);
+        let digest = Query::digest(&self.multicast.settings().roster.network_id(), name, asked_ms);
         let asker = identity(asker);
         let signature = Ristretto::sign(asker.signing_key(), &digest);
         Query { name, flood: Some(Flood { asker: asker.key(), asked_ms, signature }) }
@@ -48,7 +46,7 @@ impl Node {
         self.searches
             .handle_query::<Ristretto>(
                 at(ms),
-                &self.multicast.config,
+                self.multicast.settings(),
                 Sender { slot: 0, id: peer(0) },
                 query,
                 false,
@@ -64,16 +62,9 @@ impl Node {
 
     fn advance(&mut self, ms: u64) -> (Vec<Query>, Vec<Slot>) {
         let Node { searches, table, multicast } = self;
-        let Multicast { config, transfers, around, out, .. } = multicast;
+        let (transfers, mut links) = multicast.transfers_and_links();
         let names = searches
-            .handle_upkeep(
-                at(ms),
-                config,
-                transfers,
-                &around.neighbours,
-                &mut out.uplink,
-                |_, _| NoBlock::Unknown,
-            )
+            .handle_upkeep(at(ms), transfers, &mut links, |_, _| NoBlock::Unknown)
             .into_iter();
         let pulls = names
             .flat_map(|name| {
@@ -81,8 +72,8 @@ impl Node {
             })
             .flat_map(|it| it.from.iter())
             .collect();
-        let sent = std::iter::from_fn(|| multicast.out.uplink.poll_control());
-        let asked = sent.filter_map(|it| match Frame::parse(&it.frames) {
+        let sent = sent(multicast).into_iter();
+        let asked = sent.filter_map(|it| match Frame::parse(&it) {
             Ok(Frame::Query(query)) => Some(query),
             _ => None,
         });
@@ -145,7 +136,8 @@ fn neighbours_that_take_all_places_for_relays_leave_each_other_one_a_block() {
     for (height, slot) in (1..).zip((0..6).flat_map(|slot| [slot; MAX_RELAYED_FOR_ONE])) {
         let (header, id) = (header(height, 1000), peer(slot));
         let (query, holder) = (node.flooded(id, header.name()), if slot < 4 { slot } else { 6 });
-        let Node { searches, table, multicast: Multicast { config, .. }, .. } = &mut node;
+        let Node { searches, table, multicast } = &mut node;
+        let config = multicast.settings();
         assert!(
             searches
                 .handle_query::<Ristretto>(at(0), config, Sender { slot, id }, query, false)
@@ -165,7 +157,7 @@ fn a_node_pulls_from_a_neighbour_that_seeks_the_block_too_but_not_from_one_that_
 {
     let pulled = [None, Some(peer(0)), Some(peer(5))].map(|signer| {
         let (mut node, header) = (Node::new(), header(1, 1000));
-        node.searches.begin(at(0), header.name(), &node.multicast.transfers);
+        node.searches.begin(at(0), header.name(), node.multicast.transfers());
         let flood = signer.and_then(|signer| node.flooded(signer, header.name()).flood);
         assert!(node.hear(0, Query { name: header.name(), flood }));
         for (slot, hops) in [(2, 0), (0, 1)] {
@@ -184,7 +176,7 @@ fn each_call_is_answered_once_in_its_own_time_even_if_nobody_has_the_block() {
     let mut node = Node::new();
     [0, 1000]
         .into_iter()
-        .for_each(|ms| node.searches.begin(at(ms), name(1), &node.multicast.transfers));
+        .for_each(|ms| node.searches.begin(at(ms), name(1), node.multicast.transfers()));
     for ms in [0, 1000] {
         node.run(ms + 4950);
         assert!(node.searches.poll_fetched().is_none());
@@ -210,7 +202,7 @@ fn replayed_queries_do_not_use_up_their_signers_share() {
             node.searches
                 .handle_query::<Ristretto>(
                     at(ms),
-                    &node.multicast.config,
+                    node.multicast.settings(),
                     Sender { slot: 1, id: peer(1) },
                     fresh,
                     false,
@@ -237,7 +229,7 @@ fn a_member_whose_clock_was_set_back_is_heard_again_within_a_minute() {
 #[test]
 fn an_offered_header_with_a_false_signature_is_a_forgery() {
     let (mut node, header) = (Node::new(), header(1, 1000));
-    node.searches.begin(at(0), header.name(), &node.multicast.transfers);
+    node.searches.begin(at(0), header.name(), node.multicast.transfers());
     let mut bytes = header.as_bytes().to_vec();
     *bytes.last_mut().unwrap() ^= 1;
     let forged = SignedHeader::parse(&bytes).unwrap();
@@ -258,7 +250,7 @@ fn a_link_has_only_so_many_signatures_checked_that_no_member_pays_for() {
 #[test]
 fn a_node_floods_its_own_query_although_another_asks_for_the_same_block() {
     let mut node = Node::new();
-    node.searches.begin(at(0), name(1), &node.multicast.transfers);
+    node.searches.begin(at(0), name(1), node.multicast.transfers());
     node.hear(10, node.flooded(peer(5), name(1)));
     let askers: Vec<_> = node.advance(200).0.iter().map(|it| it.flood.unwrap().asker).collect();
     assert_eq!(askers, [identity(ME).key(); 3]);
@@ -276,13 +268,13 @@ fn a_fresh_query_that_is_replayed_at_once_costs_its_signer_one_flood() {
 #[test]
 fn a_followers_offer_is_read_only_for_a_block_that_members_have_kept_the_host_waiting_for() {
     let (mut node, [sought, relayed]) = (Node::new(), [1, 2].map(|height| header(height, 1000)));
-    node.searches.begin(at(0), sought.name(), &node.multicast.transfers);
+    node.searches.begin(at(0), sought.name(), node.multicast.transfers());
     node.hear(0, Query { name: relayed.name(), flood: None });
     let is_read = |ms, header: &SignedHeader, neighbours| {
         let offer = Frame::Offer { hops: 0, header: header.as_bytes() };
-        node.searches.heeds_follower(at(ms), (3, &offer), &node.multicast.transfers, neighbours)
+        node.searches.heeds_follower(at(ms), (3, &offer), node.multicast.transfers(), neighbours)
     };
-    let (members, none) = (&node.multicast.around.neighbours, &Neighbours::default());
+    let (members, none) = (&node.multicast.neighbours(), &Neighbours::default());
     assert_eq!([1999, 2000].map(|ms| is_read(ms, &sought, members)), [false, true]);
     assert!(is_read(0, &sought, none) && !is_read(2000, &relayed, none));
 }
@@ -291,15 +283,15 @@ fn a_followers_offer_is_read_only_for_a_block_that_members_have_kept_the_host_wa
 fn a_followers_offer_is_read_at_once_only_for_another_nodes_flood() {
     let (mut node, headers) = (Node::new(), [1, 2, 3, 4].map(|height| header(height, 1000)));
     let [sought, unsigned, _unasked, flooded] = headers.each_ref().map(SignedHeader::name);
-    node.searches.begin(at(0), sought, &node.multicast.transfers);
+    node.searches.begin(at(0), sought, node.multicast.transfers());
     node.hear(0, Query { name: unsigned, flood: None });
     for name in [sought, flooded] {
         node.hear(0, node.flooded(peer(5), name));
     }
-    let Multicast { transfers, around, .. } = &node.multicast;
+    let (transfers, neighbours) = (node.multicast.transfers(), node.multicast.neighbours());
     let read = headers.map(|header| {
         let offer = (3, &Frame::Offer { hops: 0, header: header.as_bytes() });
-        node.searches.heeds_follower(at(0), offer, transfers, &around.neighbours)
+        node.searches.heeds_follower(at(0), offer, transfers, neighbours)
     });
     assert_eq!(read, [false, false, false, true]);
 }
@@ -308,7 +300,7 @@ fn a_followers_offer_is_read_at_once_only_for_another_nodes_flood() {
 fn a_search_that_the_host_abandons_asks_no_more_and_frees_its_place() {
     let mut node = Node::new();
     for height in 1..=2 * MAX_FOR_HOST as u64 {
-        node.searches.begin(at(0), name(height), &node.multicast.transfers);
+        node.searches.begin(at(0), name(height), node.multicast.transfers());
         node.searches.abandon(at(0), name(height));
     }
     assert_eq!(node.run(200).0, [0; 0]);
@@ -322,7 +314,7 @@ fn a_node_without_room_says_so_and_still_answers_for_a_block_that_it_holds() {
     node.searches.by_name.extend(others);
     for holds in [false, true] {
         let (from, query) = (Sender { slot: 0, id: peer(0) }, node.flooded(peer(5), name(9999)));
-        let config = &node.multicast.config;
+        let config = node.multicast.settings();
         let dropped = node.searches.handle_query::<Ristretto>(at(0), config, from, query, holds);
         assert_eq!(matches!(dropped, Ok(Some(_))), !holds);
         assert_eq!(node.searches.contains(query.name), holds);

@@ -96,8 +96,7 @@ impl Table {
             return None;
         }
         let distance = self.position.distance(id.height);
-        let Multicast { transfers, around, out, .. } = multicast;
-        transfers.find_mut(id)?.grow(now, header.clone(), distance, around, &mut out.uplink);
+        multicast.grow(now, id, header.clone(), distance);
         let Entry { header: last, state, mut segments, .. } = self.entries.remove(&key)?;
         segments.push(last);
         let segments = if header.is_segment() { segments } else { Vec::new() };
@@ -161,7 +160,7 @@ impl Table {
     ) -> Option<Beginning> {
         let stream = self.stream(height)?;
         let block = stream.block(transfers)?;
-        let decoded = block.generations().iter().map_while(|generation| generation.chunk());
+        let decoded = block.first_chunks();
         let (count, sources) =
             (decoded.clone().count(), |it: &SignedHeader| it.fields().geometry.sources());
         let segment =

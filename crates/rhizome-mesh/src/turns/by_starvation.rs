@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::Time;
+use rhizome_multicast::Around;
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::neighbourhood::Neighbourhood;
 use rhizome_multicast::slot::PerSlot;
 use rhizome_multicast::time::ON_TIME;
 use rhizome_multicast::transfer::{Assembly, Stage};
@@ -57,10 +57,10 @@ impl ByStarvation {
         &mut self,
         now: Time,
         (table, transfers): (&Table, &Transfers<B>),
-        around: &Neighbourhood,
+        around: Around<'_>,
         is_any_sought: bool,
     ) -> Turn {
-        let is_starved = around.congestion.is_starved(now);
+        let is_starved = around.is_starved(now);
         let is_live_first = transfers.blocks().any(|block| {
             !block.is_own() && is_urgent(now, block) || is_starved && needs_the_cores(now, block)
         });
@@ -86,10 +86,10 @@ impl ByStarvation {
         }
     }
 
-    fn windows(&mut self, now: Time, around: &Neighbourhood) -> PerSlot<usize> {
+    fn windows(&mut self, now: Time, around: Around<'_>) -> PerSlot<usize> {
         let kept = (-(now - self.reviewed.1).div_duration_f32(RATE_OVER)).exp();
         self.pieces.iter_mut().for_each(|pieces| *pieces *= kept);
-        if around.congestion.is_starved(now) {
+        if around.is_starved(now) {
             let claims = self.pieces.map(|pieces| pieces + STARVED_HEAD_START);
             let all: f32 = claims.iter().sum();
             return claims.map(|claim| 1 + (STARVED_WINDOWS * claim / all) as usize);

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::Time;
+use rhizome_multicast::Around;
 use rhizome_multicast::backend::Backend;
-use rhizome_multicast::neighbourhood::Neighbourhood;
 use rhizome_multicast::slack::Slack;
 use rhizome_multicast::slot::PerSlot;
 use rhizome_multicast::time::LIVE_FOR;
@@ -46,7 +46,7 @@ impl InSlack {
         &mut self,
         now: Time,
         transfers: &Transfers<B>,
-        around: &Neighbourhood,
+        around: Around<'_>,
         is_any_sought: bool,
     ) -> Turn {
         let mut passing = transfers.iter().filter(|transfer| transfer.is_passing(now));
@@ -65,7 +65,7 @@ impl InSlack {
             windows = PerSlot::default();
         }
         let missed_wait = self.slack.review(now, newest_passing.is_some() || is_any_sought);
-        let is_slow = around.strain.is_slow();
+        let is_slow = around.is_slow();
         Turn {
             focus: (is_slow && !is_any_sought).then(|| self.focus.review(now, transfers)).flatten(),
             windows,
@@ -82,7 +82,7 @@ impl InSlack {
     }
 
     /// A sender's rate is kept while old blocks wait, so each stretch of slack begins at full speed.
-    fn windows(&mut self, now: Time, around: &Neighbourhood) -> PerSlot<usize> {
+    fn windows(&mut self, now: Time, around: Around<'_>) -> PerSlot<usize> {
         let pulled_for = self.sought_at.map_or(self.slack.open_for(now), |at| now - at);
         let kept = (-pulled_for.div_duration_f32(RATE_OVER)).exp();
         self.pieces.iter_mut().for_each(|pieces| *pieces *= kept);
@@ -127,7 +127,7 @@ impl Rhythm {
 mod tests {
 
     use super::*;
-    use crate::fixtures::{ME, at, neighbourhood};
+    use crate::fixtures::{ME, at, config, multicast};
 
     /// For how many milliseconds pulls stop after two blocks at this interval, of which the second `took` so long.
     fn stopped_ms(interval: u64, took: u64) -> u64 {
@@ -150,15 +150,16 @@ mod tests {
 
     #[test]
     fn a_window_follows_its_senders_rate_and_outlasts_a_live_block() {
-        let (mut rule, around) = (InSlack::default(), neighbourhood(ME, &[65, 65]));
+        let (mut rule, multicast) = (InSlack::default(), multicast(config(ME), &[65, 65]));
+        let around = multicast.around();
         // A hundred generations in the 250 ms that two round trips and the window's slack make.
         rule.pieces[0] = 100.5 * GENERATION_PIECES as f32;
-        assert_eq!(rule.windows(at(0), &around)[..2], [116, 16]);
+        assert_eq!(rule.windows(at(0), around)[..2], [116, 16]);
         for ms in (0..1000).step_by(5) {
-            assert_eq!(rule.windows(at(ms), &around)[0], 116);
+            assert_eq!(rule.windows(at(ms), around)[0], 116);
             rule.slack.review(at(ms), true);
         }
         rule.slack.review(at(1000), false);
-        assert_eq!(rule.windows(at(3000), &around)[0], 16);
+        assert_eq!(rule.windows(at(3000), around)[0], 16);
     }
 }

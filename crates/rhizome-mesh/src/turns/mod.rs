@@ -11,9 +11,9 @@ mod tests;
 use std::time::Duration;
 
 use rhizome_link::Time;
+use rhizome_multicast::Around;
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::job::BlockId;
-use rhizome_multicast::neighbourhood::Neighbourhood;
 use rhizome_multicast::slot::{PerSlot, Slot};
 use rhizome_multicast::time::ON_TIME;
 use rhizome_multicast::transfer::{Assembly, Transfer};
@@ -78,9 +78,9 @@ impl Turns {
     }
 
     /// A neighbour's piece has raised a rank, in a block that `is_live` or not.
-    pub fn record_piece(&mut self, slot: Slot, is_live: impl FnOnce() -> bool) {
+    pub fn record_piece(&mut self, slot: Slot, is_live: bool) {
         match self {
-            Turns::InSlack(_) if is_live() => {}
+            Turns::InSlack(_) if is_live => {}
             Turns::InSlack(InSlack { pieces, .. })
             | Turns::ByStarvation(ByStarvation { pieces, .. }) => pieces[slot] += 1.0,
         }
@@ -97,7 +97,7 @@ impl Turns {
         &mut self,
         now: Time,
         (table, transfers): (&Table, &Transfers<B>),
-        around: &Neighbourhood,
+        around: Around<'_>,
         is_any_sought: bool,
     ) -> Turn {
         match self {

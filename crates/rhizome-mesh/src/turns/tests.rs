@@ -47,13 +47,13 @@ impl Node {
     }
 
     fn review(&mut self, ms: u64) -> Turn {
-        let Multicast { transfers, around, .. } = &self.multicast;
+        let (transfers, around) = (self.multicast.transfers(), self.multicast.around());
         self.turns.review(at(ms), (&self.table, transfers), around, false)
     }
 
     fn is_held_back(&mut self, ms: u64, id: BlockId) -> bool {
         let turn = self.review(ms);
-        turn.holds_back(at(ms), self.multicast.transfers.find(id).expect("an open block"))
+        turn.holds_back(at(ms), self.multicast.transfers().find(id).expect("an open block"))
     }
 }
 
@@ -78,7 +78,7 @@ fn a_block_that_is_late_gives_way_to_a_newer_one_for_as_long_as_that_can_be_on_t
 fn so_it_does_to_a_sought_one() {
     let mut node = Node::new();
     let late = node.open(1, Some(1000));
-    let Multicast { transfers, around, .. } = &node.multicast;
+    let (transfers, around) = (node.multicast.transfers(), node.multicast.around());
     let is_held_back = [false, true].map(|is_any_sought| {
         let turn = node.turns.review(at(2600), (&node.table, transfers), around, is_any_sought);
         turn.holds_back(at(2600), transfers.find(late).expect("an open block"))
@@ -90,9 +90,7 @@ fn so_it_does_to_a_sought_one() {
 fn it_does_not_while_the_host_waits_for_it_by_hash() {
     let mut node = Node::new();
     let [older, _] = [(1, 1000), (2, 2000)].map(|(height, ms)| node.open(height, Some(ms)));
-    let Multicast { transfers, around, .. } = &mut node.multicast;
-    let transfer = transfers.find_mut(older).expect("an open block");
-    transfer.seek(at(2500), (SlotSet::default(), None), true, around);
+    node.multicast.seek(at(2500), older, SlotSet::default(), (0, false), true);
     assert!(!node.is_held_back(2600, older));
 }
 
@@ -101,9 +99,8 @@ fn only_its_own_search_puts_a_nodes_missed_block_before_the_others() {
     for is_own in [false, true] {
         let mut node = Node::new();
         let id = node.open(1, None);
-        let Multicast { transfers, around, .. } = &mut node.multicast;
-        let transfer = transfers.find_mut(id).expect("an open block");
-        transfer.seek(at(0), (SlotSet::default(), None), is_own, around);
+        node.multicast.seek(at(0), id, SlotSet::default(), (0, false), is_own);
+        let transfer = node.multicast.transfers().find(id).expect("an open block");
         assert_eq!(node.turns.is_sought(at(0), transfer, &node.table), is_own);
     }
 }
@@ -112,7 +109,7 @@ fn only_its_own_search_puts_a_nodes_missed_block_before_the_others() {
 fn only_the_pieces_of_old_blocks_widen_a_window() {
     let mut node = Node::new();
     for (slot, is_live) in [(0, false), (1, true)] {
-        (0..3200).for_each(|_| node.turns.record_piece(slot, || is_live));
+        (0..3200).for_each(|_| node.turns.record_piece(slot, is_live));
     }
     let windows = node.review(0).windows;
     assert!(windows[0] > 60 && windows[1] == 16, "{windows:?}");
@@ -121,12 +118,12 @@ fn only_the_pieces_of_old_blocks_widen_a_window() {
 #[test]
 fn a_slow_node_keeps_to_its_block_when_a_newer_one_comes_but_not_while_none_of_it_does() {
     let mut node = Node::new();
-    node.multicast.around.strain.review(at(5000), 100.0, [5; 11].into_iter());
+    fixtures::slow_down(&mut node.multicast, at(5000));
     let (missed, older) = (node.open(1, None), node.open(2, Some(5000)));
     assert_eq!(node.review(5000).focus, Some(older));
     let newer = node.open(3, Some(5500));
     let waiting = [5500, 6100, 7200].map(|ms| {
-        let (turn, transfers) = (node.review(ms), &node.multicast.transfers);
+        let (turn, transfers) = (node.review(ms), &node.multicast.transfers());
         [missed, older, newer].map(|id| turn.is_out_of_focus(transfers.find(id).unwrap().block()))
     });
     assert_eq!(waiting, [[true, false, true], [true, true, false], [false; 3]]);
@@ -135,9 +132,9 @@ fn a_slow_node_keeps_to_its_block_when_a_newer_one_comes_but_not_while_none_of_i
 #[test]
 fn nor_does_it_drop_a_late_block_for_a_sought_one() {
     let mut node = Node::new();
-    node.multicast.around.strain.review(at(5000), 100.0, [5; 11].into_iter());
+    fixtures::slow_down(&mut node.multicast, at(5000));
     let late = node.open(1, Some(5000));
-    let Multicast { transfers, around, .. } = &node.multicast;
+    let (transfers, around) = (node.multicast.transfers(), node.multicast.around());
     let turn = node.turns.review(at(6600), (&node.table, transfers), around, true);
     assert!(turn.focus.is_none() && !turn.holds_back(at(6600), transfers.find(late).unwrap()));
 }
@@ -153,8 +150,8 @@ fn any_other_node_takes_all_live_blocks_at_once() {
 fn the_window_of_a_sought_block_follows_its_senders_rate_however_long_it_takes() {
     let mut node = Node::new();
     let windows = Vec::from_iter((0..2500).step_by(5).map(|ms| {
-        (0..32).for_each(|_| node.turns.record_piece(0, || false));
-        let Multicast { transfers, around, .. } = &node.multicast;
+        (0..32).for_each(|_| node.turns.record_piece(0, false));
+        let (transfers, around) = (node.multicast.transfers(), node.multicast.around());
         node.turns.review(at(ms), (&node.table, transfers), around, true).windows[0]
     }));
     // The sender brings 28 generations in two round trips and the window's slack.

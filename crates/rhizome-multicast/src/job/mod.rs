@@ -4,6 +4,7 @@
 
 mod groups;
 mod restore;
+mod signing;
 mod soundness;
 mod stand_in;
 mod types;
@@ -22,6 +23,7 @@ use rhizome_wire::names::{BlockHash, BlockName};
 
 pub use self::groups::CheckedGroups;
 pub use self::restore::{Restore, Restored};
+pub use self::signing::Signing;
 pub use self::types::Work;
 pub use self::types::{
     BlockId, Challenge, Commitments, LazyGenerators, Opened, Origin, SuspectRun, Suspects, Ticket,
@@ -35,10 +37,10 @@ const MAX_UNSHARED: usize = 8 << 20;
 
 /// Something to [`run`](Job::run) on a worker thread, or on the spot if an [`Allowance`](crate::allowance::Allowance) admits it.
 /// Its result carries the time at which it was handed out.
-pub struct Job<B: Backend>(pub Task<B>, pub Time);
+pub struct Job<B: Backend>(pub(crate) Task<B>, pub(crate) Time);
 
 /// The result of a [`Job`], for `Mesh::handle_done`.
-pub struct Done<B: Backend>(pub Outcome<B>, pub Time);
+pub struct Done<B: Backend>(pub(crate) Outcome<B>, pub(crate) Time);
 
 pub enum Task<B: Backend> {
     Sign {

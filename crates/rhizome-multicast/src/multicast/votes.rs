@@ -1,13 +1,60 @@
-//! The votes' place on the uplink: before every piece, and counted by the same pacer.
+//! Votes, and who is about to produce. Votes go before every piece, and count against the same pacer.
 
-use rhizome_link::{Sending, Time};
+use rhizome_link::{PeerId, Sending, Time};
+use rhizome_overlay::{PublicKey, Schedule};
+use rhizome_wire::names::Height;
 
 use super::Multicast;
 use crate::backend::Backend;
-use crate::messages::votes::{Surroundings, Votes};
+use crate::messages::votes::{
+    LEADERS_GREETED, Surroundings, Topic, Vote, VoteCounters, VoteError, Votes,
+};
+use crate::trees::MAX_EXPECTED;
 
 impl<B: Backend> Multicast<B> {
-    pub fn with_votes<T>(
+    pub fn send_vote(
+        &mut self,
+        now: Time,
+        to: Option<&PublicKey>,
+        vote: (&Topic, &[u8]),
+    ) -> Result<(), VoteError> {
+        self.with_votes(|votes, node| votes.send(now, to, vote, node))
+    }
+
+    pub fn poll_vote(&mut self) -> Option<Vote> {
+        self.votes.poll_vote()
+    }
+
+    pub fn vote_counters(&self) -> VoteCounters {
+        self.votes.counters
+    }
+
+    /// Takes the host's hint at the next few producers, soonest first.
+    pub fn expect(&mut self, producers: &[PublicKey]) {
+        self.around.trees.expect(producers.iter().filter_map(|key| self.config.roster.find(key)));
+    }
+
+    /// Tells the trees and the votes who is about to produce. `upcoming` gives up to so many producers from a height on.
+    pub fn review_leaders(
+        &mut self,
+        now: Time,
+        (position, newest): (Option<Height>, Height),
+        upcoming: impl Fn(Height, usize) -> Vec<PeerId>,
+    ) {
+        let height = self.around.trees.height(position, newest);
+        if self.votes.greets_leaders(now, &self.config.roster) {
+            // Hosts differ in whether a position is a height that has begun or one that has ended.
+            let mut leaders = Vec::from(self.around.trees.named());
+            if leaders.is_empty() {
+                leaders = upcoming(height.below(), LEADERS_GREETED);
+            }
+            self.with_votes(|votes, node| votes.expect(now, &leaders, node));
+        }
+        let is_given = self.config.roster.schedule() == Schedule::Given;
+        self.around.trees.set_leaders(is_given.then(|| upcoming(height, MAX_EXPECTED)));
+    }
+
+    pub(super) fn with_votes<T>(
         &mut self,
         call: impl FnOnce(&mut Votes, &mut Surroundings<'_>) -> T,
     ) -> T {

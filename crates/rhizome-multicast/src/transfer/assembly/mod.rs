@@ -111,7 +111,7 @@ pub struct Assembly<B: Backend> {
 }
 
 impl<B: Backend> Assembly<B> {
-    pub fn new(now: Time, id: BlockId, header: SignedHeader, producer: PeerId) -> Self {
+    pub(crate) fn new(now: Time, id: BlockId, header: SignedHeader, producer: PeerId) -> Self {
         let geometry = header.fields().geometry;
         let count = geometry.generations();
         Assembly {
@@ -170,7 +170,7 @@ impl<B: Backend> Assembly<B> {
     }
 
     /// Whether a generation may belong to a segment whose header has yet to come.
-    pub fn awaits(&self, generation: usize) -> bool {
+    pub(crate) fn awaits(&self, generation: usize) -> bool {
         generation >= self.generations.len() && self.is_growing()
     }
 
@@ -209,7 +209,7 @@ impl<B: Backend> Assembly<B> {
     }
 
     /// The forest that the block goes down.
-    pub fn root(&self) -> ForestId {
+    pub(crate) fn root(&self) -> ForestId {
         (self.root, self.size)
     }
 
@@ -263,7 +263,7 @@ impl<B: Backend> Assembly<B> {
         &self.header
     }
 
-    pub fn groups(&self) -> &CheckedGroups {
+    pub(crate) fn groups(&self) -> &CheckedGroups {
         &self.groups
     }
 
@@ -361,20 +361,25 @@ impl<B: Backend> Assembly<B> {
         self.sources
     }
 
-    pub fn generations(&self) -> &[Generation<B>] {
+    /// The decoded bytes of the first generations, as far as none is missing.
+    pub fn first_chunks(&self) -> impl Iterator<Item = &Bytes> + Clone {
+        self.generations().iter().map_while(|generation| generation.chunk())
+    }
+
+    pub(crate) fn generations(&self) -> &[Generation<B>] {
         &self.generations
     }
 
-    pub fn generation(&self, generation: usize) -> &Generation<B> {
+    pub(crate) fn generation(&self, generation: usize) -> &Generation<B> {
         &self.generations[generation]
     }
 
-    pub fn reports(&self) -> &[RankReport] {
+    pub(crate) fn reports(&self) -> &[RankReport] {
         &self.reports
     }
 
     /// Whether a generation needs nothing more, if all that is unverified proves good.
-    pub fn is_complete(&self, generation: usize) -> bool {
+    pub(crate) fn is_complete(&self, generation: usize) -> bool {
         // The reports lie close together, and mostly tell without the generation's shape.
         let report = self.reports[generation];
         report.is_complete(GENERATION_PIECES)
@@ -540,7 +545,7 @@ impl<B: Backend> Assembly<B> {
     }
 
     /// The job that makes the parity, at the moment when the producer has every source's manifest.
-    pub fn parity_task(&self) -> Option<Task<B>> {
+    pub(crate) fn parity_task(&self) -> Option<Task<B>> {
         let geometry = self.geometry();
         (geometry.parity_count() > 0 && self.decoded == self.sources).then(|| {
             let sources = self.generations.iter().filter_map(Generation::share).collect();

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use rhizome_codec::{Format, GENERATION_PIECES, Geometry, POINT_BYTES};
 use rhizome_link::{BULK_OVERHEAD, ip_overhead};
-use rhizome_multicast::neighbourhood::Neighbourhood;
-use rhizome_multicast::neighbours::Neighbours;
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Binding, PieceHead, piece_wire_bytes};
 
-use rhizome_multicast::settings::Settings;
+use crate::neighbourhood::Neighbourhood;
+use crate::neighbours::Neighbours;
+use crate::settings::Settings;
 
 /// What a node should receive at most, in multiples of the block's size.
 const BUDGET: f32 = 1.35;
@@ -39,7 +39,7 @@ const PACE_OVERHEAD: f32 = 1.08;
 ///
 /// A piece that outgrows a path is fragmented there, which doubles its datagrams. So it is only as wide as fits each
 /// of this node's own paths, which stand for the network's. No neighbour can push it below the roster's least.
-pub(super) fn width(begun: Option<usize>, config: &Settings, around: &Neighbourhood) -> usize {
+pub(crate) fn width(begun: Option<usize>, config: &Settings, around: &Neighbourhood) -> usize {
     let (format, roster) = (config.tuning.format, &config.roster);
     if format == Format::Dense {
         return roster.width();
@@ -70,7 +70,7 @@ fn parity_share(loss: f32, members: usize) -> f32 {
 }
 
 /// How many parity generations are sent in any case, if blocks come at this `interval`.
-pub(super) fn usual_parity(
+pub(crate) fn usual_parity(
     geometry: Geometry,
     loss: f32,
     interval: Duration,
@@ -86,7 +86,7 @@ pub(super) fn usual_parity(
 }
 
 /// Adds the usual parity, and as much more as a header may name, to be sent on demand.
-pub(super) fn with_parity(geometry: Geometry, loss: f32, config: &Settings) -> Geometry {
+pub(crate) fn with_parity(geometry: Geometry, loss: f32, config: &Settings) -> Geometry {
     let usual = usual_parity(geometry, loss, Duration::ZERO, config);
     let named =
         if config.tuning.on_demand_parity && usual > 0 { geometry.max_parity() } else { usual };
@@ -94,19 +94,19 @@ pub(super) fn with_parity(geometry: Geometry, loss: f32, config: &Settings) -> G
 }
 
 /// How long a whole generation takes at this rate when nothing is lost.
-pub(super) fn generation_time(width: usize, bits_per_s: u64) -> Duration {
+pub(crate) fn generation_time(width: usize, bits_per_s: u64) -> Duration {
     let bits = (GENERATION_PIECES * piece_wire_bytes(width) * 8) as u64;
     Duration::from_nanos(bits * 1_000_000_000 / bits_per_s.max(1))
 }
 
 /// The loss that a block will meet. One that is signed with no neighbour leaves later, over links that are not yet
 /// known. If its pace were too fast for those, every node would take it for late and ask again.
-pub(super) fn likely_loss(neighbours: &Neighbours) -> f32 {
+pub(crate) fn likely_loss(neighbours: &Neighbours) -> f32 {
     if neighbours.sources().next().is_some() { neighbours.mean_loss_out() } else { PROMISED_LOSS }
 }
 
 /// How long a generation and its manifest will take at this loss.
-pub(super) fn pace(width: usize, bits_per_s: u64, loss: f32) -> Duration {
+pub(crate) fn pace(width: usize, bits_per_s: u64, loss: f32) -> Duration {
     let lossless = generation_time(width, bits_per_s);
     Duration::from_micros((lossless.as_micros() as f32 * PACE_OVERHEAD / (1.0 - loss)) as u64)
 }
@@ -115,7 +115,7 @@ pub(super) fn pace(width: usize, bits_per_s: u64, loss: f32) -> Duration {
 mod tests {
 
     use super::*;
-    use rhizome_multicast::fixtures::{PRODUCER, config, config_among};
+    use crate::fixtures::{PRODUCER, config, config_among};
 
     #[test]
     fn a_better_link_or_a_larger_mesh_never_gets_less_parity() {

@@ -1,0 +1,54 @@
+//! The neighbours and the line, as the multicast's owner sees them.
+
+use rhizome_link::{PeerId, Time};
+use rhizome_overlay::Roster;
+
+use crate::neighbourhood::Neighbourhood;
+use crate::neighbours::Neighbours;
+
+/// Who the neighbours are, and what the node can do just now.
+#[derive(Clone, Copy)]
+pub struct Around<'a> {
+    pub me: PeerId,
+    pub neighbours: &'a Neighbours,
+    all: &'a Neighbourhood,
+}
+
+impl<'a> Around<'a> {
+    pub(crate) fn new(all: &'a Neighbourhood) -> Self {
+        Around { me: all.me, neighbours: &all.neighbours, all }
+    }
+
+    pub fn is_cut_off(self, peer: PeerId) -> bool {
+        self.all.scores.is_cut_off(peer)
+    }
+
+    pub fn cut_off_members(self, roster: &Roster) -> Vec<PeerId> {
+        self.all.scores.cut_off_members(roster)
+    }
+
+    /// The rate in bit/s at which the node sends.
+    pub fn uplink_rate(self) -> u64 {
+        self.all.congestion.uplink_rate()
+    }
+
+    /// The best guess at the rate at which it can receive.
+    pub fn downlink_rate(self) -> u64 {
+        self.all.congestion.downlink_rate()
+    }
+
+    /// The most that it lets arrive, if its downlink or its CPU has shown a limit or it has a ceiling.
+    pub fn downlink_limit(self) -> Option<u64> {
+        self.all.congestion.downlink_limit()
+    }
+
+    /// Whether the node is short of CPU.
+    pub fn is_starved(self, now: Time) -> bool {
+        self.all.congestion.is_starved(now)
+    }
+
+    /// Whether it waits far longer for its cores than its neighbours do.
+    pub fn is_slow(self) -> bool {
+        self.all.strain.is_slow()
+    }
+}

@@ -1,0 +1,115 @@
+//! Pulling blocks. The owner says which blocks, from whom and in what order, and the multicast which generations.
+
+use rhizome_codec::GENERATION_PIECES;
+use rhizome_link::Time;
+
+use super::Multicast;
+use crate::backend::Backend;
+use crate::job::BlockId;
+use crate::neighbourhood::Neighbourhood;
+use crate::slot::{PerSlot, Slot, SlotSet};
+use crate::time::{ON_TIME, Timer};
+use crate::transfer::{Review, Transfer};
+
+/// A node that is behind its socket invites no more holders of a missed block at first.
+const FEW_HOLDERS: usize = 3;
+
+/// What may be requested until the next review.
+pub struct Pulls {
+    /// The blocks that are being gathered, the most urgent first, each with whether it gives way altogether.
+    pub blocks: Vec<(BlockId, bool)>,
+    /// How many generations of blocks that are not live may be pulled from each neighbour at once.
+    pub windows: PerSlot<usize>,
+    /// The least remoteness of a live block that is unfinished.
+    pub nearest: u64,
+}
+
+impl<B: Backend> Multicast<B> {
+    /// Invites the `holders` of an unfinished block into its transfer. If it was missed, and half as many are `lackers`
+    /// too, the node shares the block with those.
+    pub fn invite(&mut self, now: Time, id: BlockId, holders: SlotSet, lackers: SlotSet) {
+        let (Some(transfer), around) = (self.transfers.find_mut(id), &self.around) else { return };
+        if around.congestion.is_behind(now) && transfer.block().born().is_none() {
+            return invite_few(now, transfer, holders, around);
+        }
+        holders.iter().for_each(|slot| transfer.invite(now, slot, true, around));
+        if transfer.block().born().is_none() && (1..=lackers.len() * 2).contains(&holders.len()) {
+            transfer.share(now, lackers, around);
+        }
+    }
+
+    /// Pulls a block `from` the neighbours that a search has chosen, on the word of an `offerer` that may hold it. The
+    /// search `is_pressing` if it is for the host, or for this node's office as a witness.
+    pub fn seek(
+        &mut self,
+        now: Time,
+        id: BlockId,
+        from: SlotSet,
+        (offerer, is_holder): (Slot, bool),
+        is_pressing: bool,
+    ) {
+        if let Some(transfer) = self.transfers.find_mut(id) {
+            transfer.seek(now, (from, is_holder.then_some(offerer)), is_pressing, &self.around);
+            transfer.record_offer(offerer);
+        }
+    }
+
+    /// Begins a review of the requests if one is due, and returns whether it has. [`pull`](Self::pull) ends it.
+    pub fn begin_review(&mut self, now: Time) -> bool {
+        let is_due = self.is_due(now, Timer::Review);
+        if is_due {
+            self.refresh_links(now);
+        }
+        is_due
+    }
+
+    /// Requests elsewhere what is late. Reviews go on while any block is unfinished, or the node `is_committing`.
+    pub fn pull(&mut self, now: Time, pulls: Pulls, is_committing: bool) {
+        let Multicast { transfers, around, intake, out, downlink, .. } = self;
+        let goes_on =
+            is_committing || transfers.busy().any(|transfer| transfer.block().lacking() > 0);
+        // A pull keeps its place in the window until its pieces are verified.
+        let windows = std::array::from_fn(|slot| {
+            pulls.windows[slot]
+                .saturating_sub(intake.backlog(now, slot, around) / GENERATION_PIECES)
+        });
+        transfers.set_nearest(pulls.nearest);
+        let mut review =
+            Review { downlink, windows, is_second_turn: false, counters: &mut out.counters };
+        for is_second_turn in [false, true] {
+            review.is_second_turn = is_second_turn;
+            for &(id, gives_way) in &pulls.blocks {
+                match transfers.find_mut(id) {
+                    Some(transfer) if !gives_way => {
+                        transfer.review_requests(now, around, &mut review)
+                    }
+                    Some(transfer) if !is_second_turn => transfer.withdraw_requests(now),
+                    _ => {}
+                }
+            }
+        }
+        let next =
+            if goes_on { now + self.tick.stretched(Timer::Review.period()) } else { Time::MAX };
+        self.out.timers.set(Timer::Review, next);
+    }
+}
+
+/// Invites only a few of a missed block's `holders`, and more for as long as it stands still. Each one is sent
+/// feedback and answers it, which costs more than a small block's pieces do.
+fn invite_few<B: Backend>(
+    now: Time,
+    transfer: &mut Transfer<B>,
+    holders: SlotSet,
+    around: &Neighbourhood,
+) {
+    let block = transfer.block();
+    let waits = block.stalled_for(now).div_duration_f32(ON_TIME) as usize;
+    let wanted = block.sources().min(FEW_HOLDERS) * (1 + 2 * waits);
+    // Blocks begin at different holders, so one that withholds delays only its share of them.
+    let first = (block.id().height.0 % holders.len().max(1) as u64) as usize;
+    for slot in holders.iter().skip(first).chain(holders.iter().take(first)) {
+        if transfer.peers().iter().filter(|&peer| holders.contains(peer)).count() < wanted {
+            transfer.invite(now, slot, true, around);
+        }
+    }
+}
