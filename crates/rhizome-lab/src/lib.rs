@@ -7,6 +7,7 @@
 
 pub mod batch;
 pub mod check;
+mod conclusion;
 pub mod devnet;
 pub mod hostile;
 pub mod map;
@@ -19,9 +20,12 @@ pub mod report;
 pub mod scenario;
 pub mod shaper;
 pub mod sim;
+mod terms;
 pub mod votes;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
+
+pub use conclusion::conclude;
 
 /// The lab's locks guard counters and queues that are whole after every step, so one thread's panic
 /// need not spread to the others.

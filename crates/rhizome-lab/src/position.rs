@@ -9,7 +9,7 @@ use std::time::Duration;
 use rhizome_mesh::SlotClock;
 use serde::Deserialize;
 
-use crate::plan::{BlockPlan, NodeId};
+use crate::terms::{BlockPlan, NodeId};
 
 /// How long after the last block the consensus reaches its height.
 const LAST_TURN: Duration = Duration::from_secs(2);

@@ -8,8 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::network::FlowKind;
-use crate::plan::{Caps, Disk, Ending, NodeId, Role};
+use crate::terms::{Caps, Disk, Ending, FlowKind, NodeId, Role};
 
 /// One fact and its time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -40,7 +40,6 @@ mod witnesses;
 use rhizome_mesh::Finality;
 
 use self::history::History;
-pub(crate) use self::history::links_in_envelope;
 pub(crate) use self::load::load_file;
 pub use self::load::{LoadError, load, save};
 use crate::record::{Fact, Record};

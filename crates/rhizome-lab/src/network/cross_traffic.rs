@@ -6,43 +6,15 @@
 //! and leave out the rest. A sender hears of a drop one round trip later, and has no timeouts.
 
 use std::collections::VecDeque;
-use std::ops::Range;
-use std::time::Duration;
-
-use serde::{Deserialize, Serialize};
 
 use super::nanos;
+use crate::plan::{Flow, FlowKind};
 
 const PACKET_BYTES: usize = 1500;
 /// A hundred small packets a second, as the votes of a consensus would be.
 const PING_BYTES: usize = 228;
 const PING_INTERVAL_NS: u64 = 10_000_000;
 const INITIAL_WINDOW: f64 = 10.0;
-
-/// One flow of cross traffic.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Flow {
-    /// When it sends.
-    pub during: Range<Duration>,
-    /// How it sets its rate.
-    pub kind: FlowKind,
-    /// Its round trip while the queue is empty.
-    pub round_trip: Duration,
-}
-
-/// How a flow sets its rate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum FlowKind {
-    /// So many Mbit/s, whatever is lost.
-    Mbit(u32),
-    /// A hundred small packets a second.
-    Ping,
-    /// TCP Cubic (RFC 9438), which slows down for every loss.
-    Cubic,
-    /// TCP BBR, version 1, which follows its delivery rate and ignores loss.
-    Bbr,
-}
 
 /// The sending end of a [`Flow`].
 #[derive(Clone, Debug)]

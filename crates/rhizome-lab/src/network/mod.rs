@@ -13,9 +13,7 @@
 //! Nothing is stored for a pair of nodes: a link's own loss, its outages and its jitter are hashes
 //! of the pair and the time. Times are nanoseconds since the plan's start.
 
-mod conditions;
 mod cross_traffic;
-mod line;
 mod loss;
 mod queue;
 
@@ -25,11 +23,12 @@ use std::time::Duration;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
 
-pub use self::conditions::{BurstScope, Change, Conditions, LinkRule, NodeSet};
-pub use self::cross_traffic::{Flow, FlowKind};
-pub use self::line::{Bottleneck, Buffer, Line, Position};
 use self::loss::Loss;
 pub use self::queue::Queue;
+pub use crate::plan::{
+    Bottleneck, Buffer, BurstScope, Change, Conditions, Flow, FlowKind, Line, LinkRule, NodeSet,
+    Position,
+};
 use crate::plan::{NodeId, Plan};
 use crate::record::{Fact, QueueId};
 

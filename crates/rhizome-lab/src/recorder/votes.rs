@@ -8,9 +8,9 @@ use rhizome_mesh::PublicKey;
 
 use super::{Api, Recorder, Shared};
 use crate::lock;
-use crate::plan::{NodeId, Plan};
+use crate::plan::{NodeId, Plan, VotePlan};
 use crate::record::Fact;
-use crate::votes::{Heard, TOPIC, VotePlan};
+use crate::votes::{Heard, TOPIC};
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(20);
 

@@ -5,8 +5,7 @@ use serde::Deserialize;
 use super::place::Placement;
 use super::timeline::seconds;
 use super::{ScenarioError, within};
-use crate::plan::BlockPlan;
-use crate::votes::VotePlan;
+use crate::plan::{BlockPlan, VotePlan};
 use rhizome_mesh::votes::{MAX_COMMITTEE, MAX_VOTE_LEN};
 use rhizome_mesh::{Roster, Standing};
 

@@ -4,9 +4,9 @@ use rhizome_link::{PeerId, Time};
 use rhizome_mesh::{Backend, Mesh};
 
 use super::record;
-use crate::plan::{NodeId, Plan};
+use crate::plan::{NodeId, Plan, VotePlan};
 use crate::record::{Fact, Record};
-use crate::votes::{Heard, TOPIC, VotePlan};
+use crate::votes::{Heard, TOPIC};
 
 pub(super) struct Voter {
     node: NodeId,

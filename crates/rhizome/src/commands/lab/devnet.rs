@@ -7,7 +7,6 @@ use std::thread;
 use std::time::Duration;
 
 use rhizome_lab::devnet::{Devnet, DevnetError, comfortable_size};
-use rhizome_lab::report;
 use rhizome_lab::scenario::Options;
 
 /// With the time for the mesh to form, a run of this many blocks takes about a minute.
@@ -60,7 +59,7 @@ pub fn run(Args { mut options, keep, disks }: Args) -> anyhow::Result<ExitCode> 
         return Ok(ExitCode::from(INTERRUPTED));
     }
     eprintln!();
-    let verdict = report::conclude(outcome?, devnet.traces(), &options)?;
+    let verdict = rhizome_lab::conclude(outcome?, devnet.traces(), &options)?;
     if keep {
         eprintln!(
             "\nThe nodes run on until Ctrl-C. The next free height is {}.",

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use rhizome_lab::batch::parse_seeds;
 use rhizome_lab::map::Map;
-use rhizome_lab::report::{self, Verdict};
+use rhizome_lab::report::Verdict;
 use rhizome_lab::scenario::{Options, Scenario};
 use rhizome_lab::sim::{self, Arithmetic, Edition, Settings, trace};
 use rhizome_mesh::Tuning;
@@ -155,7 +155,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some(file) = trace_file {
         trace::write_csv(&run.trace, &plan, BufWriter::new(file))?;
     }
-    Ok(report::conclude(run.records, run.traces, &args.options)?)
+    Ok(rhizome_lab::conclude(run.records, run.traces, &args.options)?)
 }
 
 /// Runs many fault mixes, one to a thread, and prints those that break a promise.

@@ -1,10 +1,22 @@
 //! What limits a rate: a node's own line, or a bottleneck that several nodes share.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
-use super::{Flow, FlowKind, NodeSet};
-use crate::plan::NodeId;
+use super::NodeSet;
+use crate::terms::{FlowKind, NodeId};
+
+/// One flow of cross traffic.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Flow {
+    /// When it sends.
+    pub during: Range<Duration>,
+    /// How it sets its rate.
+    pub kind: FlowKind,
+    /// Its round trip while the queue is empty.
+    pub round_trip: Duration,
+}
 
 /// One direction of a line, over a whole run. Rates count IP bytes.
 #[derive(Clone, Debug, PartialEq)]
@@ -92,7 +104,7 @@ pub enum Position {
 
 impl Position {
     /// How much of a path's delay comes before it.
-    pub(super) fn share_of(self, delay_ns: u64) -> u64 {
+    pub(crate) fn share_of(self, delay_ns: u64) -> u64 {
         match self {
             Self::AtSender => 0,
             Self::Midway => delay_ns / 2,

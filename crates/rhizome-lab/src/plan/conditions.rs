@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 
-use crate::plan::NodeId;
+use crate::terms::NodeId;
 
 /// What happens to packets on a link, in one direction.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
