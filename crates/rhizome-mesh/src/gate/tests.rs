@@ -422,8 +422,7 @@ fn a_pruned_height_stays_closed_after_a_restart_even_if_it_is_dealt_to_another()
         for config in &rosters {
             let mut restarted = Node::with(config, &node.disk()).table;
             assert!((1..=height).all(|height| !restarted.lacks(Height(height))));
-            node.multicast.set_peers(node.now, rosters[1].settings());
-            restarted.set_roster(node.now, &mut node.multicast);
+            restarted.set_roster(node.now, &rosters[1].roster, &mut node.multicast);
             assert!((1..=height).all(|height| !restarted.lacks(Height(height))));
         }
     }

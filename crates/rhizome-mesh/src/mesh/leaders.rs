@@ -30,7 +30,7 @@ impl<B: Backend> Mesh<B> {
             .newest_first()
             .any(|entry| entry.is_owned() && table.has_other_leader(&entry.header))
         {
-            table.set_roster(now, &mut self.multicast);
+            table.set_roster(now, &self.config.roster, &mut self.multicast);
             self.producer.handle_roster(&self.table);
         }
         self.gate.handle_roster(&self.table);

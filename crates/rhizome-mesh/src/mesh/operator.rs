@@ -132,7 +132,7 @@ impl<B: Backend> Mesh<B> {
     pub(super) fn apply_roster(&mut self, now: Time) -> usize {
         self.strangers.handle_roster();
         self.bulletins.handle_roster(&self.config.roster);
-        let disowned = self.table.set_roster(now, &mut self.multicast);
+        let disowned = self.table.set_roster(now, &self.config.roster, &mut self.multicast);
         self.gate.handle_roster(&self.table);
         self.producer.handle_roster(&self.table);
         let next_height = Holdings { table: &self.table, gate: &self.gate }.next_height();
