@@ -100,6 +100,7 @@ impl Net {
                 identity: identity(node),
                 roster: Arc::clone(&roster),
                 pins: Vec::new(),
+                advertise: None,
                 uplink_mbit: Some(300),
                 downlink_mbit: Some(300),
                 retain_blocks: 8,

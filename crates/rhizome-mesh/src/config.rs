@@ -49,6 +49,8 @@ pub struct Config {
     pub pins: Vec<Pin>,
     /// Whether it follows the network as a stranger, and how many strangers it serves. Each takes one of the slots too.
     pub openness: Openness,
+    /// Where other members reach this one, if not where the roster says. A node that is no public member keeps it to itself.
+    pub advertise: Option<MemberAddress>,
     /// A ceiling on the rate at which it sends. Below that it finds the rate itself.
     pub uplink_mbit: Option<u32>,
     /// A ceiling on the rate at which it lets its neighbours send to it, together.
@@ -219,9 +221,12 @@ impl Config {
         }
     }
 
-    /// Where to dial a peer: its pin's address, or else the roster's.
+    /// Where to dial a peer: its pin's address, or else the roster's. This node itself is where it advertises.
     pub fn address(&self, peer: PeerId) -> &MemberAddress {
         let member = self.roster.member(peer);
+        if let Some(own) = self.advertise.as_ref().filter(|_| member.key == self.identity.key()) {
+            return own;
+        }
         let pin = self.pins.iter().find(|pin| pin.key == member.key && !pin.address.is_none());
         pin.map_or(&member.address, |pin| &pin.address)
     }

@@ -18,6 +18,7 @@ pub fn config(me: PeerId) -> Config {
         roster,
         pins,
         openness,
+        advertise: None,
         uplink_mbit,
         downlink_mbit,
         retain_blocks: 8,

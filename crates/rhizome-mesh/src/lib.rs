@@ -59,6 +59,9 @@ mod produce;
 mod rechecks;
 mod search;
 
+// What members say of themselves.
+mod view;
+
 // Dispatch.
 mod mesh;
 
@@ -102,4 +105,5 @@ pub use rhizome_wire::manifest::Manifest;
 pub use rhizome_wire::names::{BlockHash, BlockName, Height};
 pub use rhizome_wire::spans::Span;
 pub use rhizome_wire::wire;
-pub use rhizome_wire::wire::{Binding, Tag};
+pub use rhizome_wire::wire::{Binding, DeliveryTimes, MemberReport, SignedReport, Tag};
+pub use view::{MemberView, NetworkView, ReportView, Reports, may_advertise};

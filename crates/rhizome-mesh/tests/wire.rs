@@ -7,11 +7,15 @@ use rand::{RngExt, SeedableRng};
 use rhizome_codec::{Format, Geometry, Share, make_parity};
 use rhizome_mesh::backend::Signatures;
 use rhizome_mesh::wire::{
-    Advert, Advertised, Backlist, Bulletin, BulletinRequest, Bundle, Canvass, EPOCH_PAGE, Feedback,
-    Flood, Frame, Inventory, Mark, Name, Names, NamesRequest, Phase, PieceHead, Poll, PollAnswer,
-    Post, Query, RankReport, STRIPES, Tallies, Tally, Voucher, Vouchers,
+    Advert, Advertised, AgedReport, Backlist, Bulletin, BulletinRequest, Bundle, Canvass,
+    EPOCH_PAGE, Feedback, Flood, Frame, Inventory, Lane, Mark, Name, Names, NamesRequest, Phase,
+    PieceHead, Poll, PollAnswer, Post, Query, RankReport, ReportList, ReportRequest, STRIPES,
+    Tallies, Tally, Voucher, Vouchers,
 };
-use rhizome_mesh::{Header, Height, Identity, Manifest, Ristretto, SignedHeader};
+use rhizome_mesh::{
+    DeliveryTimes, Header, Height, Identity, Manifest, MemberReport, Ristretto, SignedHeader,
+    SignedReport,
+};
 
 const PROTOCOL: &str = include_str!("../../../docs/protocol.md");
 
@@ -154,6 +158,22 @@ fn a_pieces_head_is_short_whenever_its_fields_allow() {
 fn manifest() -> Manifest {
     let sign = |digest: &_| Ristretto::sign(producer().signing_key(), digest);
     Manifest::sign_group(&header(), 2, &vec![vec![0; 32]; 3], sign).remove(1)
+}
+
+fn member_report() -> SignedReport {
+    let report = MemberReport {
+        key: producer().key(),
+        serial: 3,
+        formats: 0b110,
+        protocols: 14..=15,
+        roster: [6; 8],
+        roster_number: 2,
+        height: Height(7),
+        deliveries: DeliveryTimes { blocks: 32, late: 1, p50_ms: 600, max_ms: 1600 },
+        release: "0.6.0".into(),
+        advertised: std::net::SocketAddr::from(([192, 0, 2, 1], 7400)).into(),
+    };
+    report.sign::<Ristretto>(&producer(), &[2; 32]).expect("a plain release")
 }
 
 /// One frame of each kind, by the name that the document gives it.
@@ -339,7 +359,25 @@ fn epoch_vectors() -> Vec<(&'static str, Vec<u8>)> {
 /// A release that does not know these ignores them, so they need no version.
 fn optional_vectors() -> Vec<(&'static str, Vec<u8>)> {
     let name = rhizome_mesh::BlockName { height: Height(7), hash: [4; 32].into() };
-    written([("doubt", Frame::Doubt { name, expected_ms: 8 })])
+    written([
+        ("doubt", Frame::Doubt { name, expected_ms: 8 }),
+        (
+            "report-request",
+            Frame::ReportRequest(ReportRequest { after: [Some(5), None], wanted: vec![[6; 8]] }),
+        ),
+        (
+            "report-list",
+            Frame::ReportList(ReportList {
+                lane: Lane::Ordinary,
+                after: 5,
+                through: 9,
+                entries: vec![([6; 8], 3)],
+            }),
+        ),
+        ("reports", Frame::Reports(vec![AgedReport { age_ms: 40, report: member_report() }])),
+        ("address-test", Frame::AddressTest(7)),
+        ("address-proof", Frame::AddressProof(7)),
+    ])
 }
 
 fn written<const N: usize>(frames: [(&'static str, Frame<'_>); N]) -> Vec<(&'static str, Vec<u8>)> {

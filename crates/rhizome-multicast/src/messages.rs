@@ -15,6 +15,7 @@
 pub mod votes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rhizome_link::{
@@ -285,6 +286,20 @@ impl Messages {
         }
     }
 
+    /// Sends a question to one address and by no other way, so that an answer shows that the member receives there.
+    pub fn send_only_to(
+        &mut self,
+        (to, at): (PeerId, SocketAddr),
+        frame: &Frame<'_>,
+        config: &Settings,
+    ) {
+        // An answer from there says nothing of the member's listed addresses.
+        if let Some(request) = self.seal(to, &frame.to_vec(), config) {
+            self.correspondents.entry(to).or_default().entrusted.push(&request);
+            self.queue(at.into(), request);
+        }
+    }
+
     /// The routes for a request to a member's listed addresses, which is recorded.
     fn routes(
         &mut self,
@@ -545,8 +560,6 @@ impl Messages {
 
 #[cfg(test)]
 mod tests {
-    use std::net::SocketAddr;
-
     use rhizome_overlay::{Member, MemberAddress, Roster, Schedule};
     use rhizome_wire::wire::{MAX_DIRECT_FRAME, Poll, Post};
 

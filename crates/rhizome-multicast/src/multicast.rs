@@ -526,6 +526,11 @@ impl<B: Backend> Multicast<B> {
         messages.send(now, to, frame, config, around, &mut out.uplink);
     }
 
+    /// Sends a member a question at this address, and by no other way.
+    pub fn ask_only_at(&mut self, to: (PeerId, std::net::SocketAddr), frame: &Frame<'_>) {
+        self.messages.send_only_to(to, frame, &self.config);
+    }
+
     /// Answers a message or a question the way that it came.
     pub fn answer(&mut self, now: Time, to: (PeerId, ReplyPath), frame: &Frame<'_>) {
         let Multicast { messages, config, around, out, .. } = self;

@@ -38,6 +38,8 @@ pub struct Counters {
     pub rows_mixed: u64,
     /// Batches of pieces verified.
     pub checks: u64,
+    /// Members' reports whose signatures were verified.
+    pub reports_checked: u64,
     /// Pieces that failed verification.
     pub bad_pieces: u64,
     /// Pieces dropped unexamined: for no open block, of another manifest, or beyond a bound.

@@ -241,6 +241,7 @@ impl Neighbours {
                     | Frame::Backlist(_)
                     | Frame::HeaderRequest(_)
                     | Frame::BulletinRequest(_)
+                    | Frame::ReportRequest(_)
                     | Frame::Conflict(_)
                     | Frame::ConflictHeard(..)
                     | Frame::Query(_)
@@ -399,6 +400,12 @@ impl Neighbours {
             Frame::Bulletins(_) | Frame::BulletinRequest(_) => true,
             // The module `grapevine` rations the checks.
             Frame::Vouchers(_) => true,
+            // The mesh's `view` rations requests, reads only what it has asked for, and takes no test of an address by link.
+            Frame::ReportRequest(_)
+            | Frame::ReportList(_)
+            | Frame::Reports(_)
+            | Frame::AddressTest(_)
+            | Frame::AddressProof(_) => true,
             // The module `disputes` rations the checks.
             Frame::Conflict(_) | Frame::ConflictHeard(..) => true,
             // The verifier rations what these cost. A dropped piece could be a bad one that goes unseen.

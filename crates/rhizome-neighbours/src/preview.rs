@@ -37,17 +37,22 @@ pub struct Preview {
     /// for a core. On crowded machines that saves 4 % of a relay's CPU and 3 % of the time. It is off because it changes
     /// every run with large blocks. Turn it on with the others. See `journal/real-waste.md`.
     pub lean: bool,
+
+    /// Members sign reports about themselves and pass them on. Without them a node's view of the network has only
+    /// itself, and `advertise` does nothing. It is off because the frames change every run. Turn it on with the others.
+    /// See `journal/view.md`.
+    pub reports: bool,
 }
 
 impl Preview {
     const VARIABLE: &str = "RHIZOME_PREVIEW";
 
     /// Every switch off.
-    pub const NONE: Preview = Preview { slack: false, lean: false };
+    pub const NONE: Preview = Preview { slack: false, lean: false, reports: false };
     /// Every switch on.
-    pub const ALL: Preview = Preview { slack: true, lean: true };
+    pub const ALL: Preview = Preview { slack: true, lean: true, reports: true };
     /// The switches where the environment names none.
-    const USUAL: Preview = Preview { slack: true, lean: true };
+    const USUAL: Preview = Preview { slack: true, lean: true, reports: false };
 
     /// The switches that the environment names.
     pub fn from_environment() -> Result<Preview, UnknownSwitch> {
@@ -57,7 +62,7 @@ impl Preview {
 
 /// `RHIZOME_PREVIEW` has a word that is no switch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{} has `{}`, and takes no-slack, no-lean or all", Preview::VARIABLE, .0)]
+#[error("{} has `{}`, and takes reports, no-slack, no-lean or all", Preview::VARIABLE, .0)]
 pub struct UnknownSwitch(String);
 
 impl std::str::FromStr for Preview {
@@ -68,6 +73,7 @@ impl std::str::FromStr for Preview {
         for name in names.split(',').map(str::trim).filter(|name| !name.is_empty()) {
             match name {
                 "all" => preview = Preview::ALL,
+                "reports" => preview.reports = true,
                 "no-slack" => preview.slack = false,
                 "no-lean" => preview.lean = false,
                 _ => return Err(UnknownSwitch(name.to_owned())),

@@ -43,10 +43,12 @@ pub struct Settings {
     pub open_followers: Option<usize>,
     /// See [`Config::data_dir`].
     pub data_dir: PathBuf,
-    /// See [`Config::listen`]. By default the node's address in the roster. If that has names or
+    /// See [`Config::listen`]. By default `advertise`, or the node's address in the roster. If that has names or
     /// several addresses, or some member needs the other IP version, `[::]` with the same port.
     /// With no address in the roster, `[::]:7400`.
     pub listen: Option<SocketAddr>,
+    /// See [`Config::advertise`].
+    pub advertise: Option<MemberAddress>,
     /// The TCP address of the HTTP API. By default the UDP port's number, on loopback.
     pub api: Option<SocketAddr>,
     // The operator's token guards reads too, and outlasts the data directory. It is off because a node on loopback makes
@@ -124,6 +126,9 @@ pub struct Config {
     /// The UDP address to bind; `[::]` is every address of both IP versions.
     /// Behind NAT it differs from the one in the roster.
     pub listen: SocketAddr,
+    /// Where other members reach this one, if it has moved from the address in the roster. They use the address once
+    /// it has answered them. Only a public member may have one.
+    pub advertise: Option<MemberAddress>,
     /// Whether the kernel and the network card may segment and join runs of datagrams, which saves CPU. A link whose
     /// segmented sends are lost does without by itself.
     pub offload: bool,
@@ -219,7 +224,9 @@ impl Settings {
             TransportConfig { pins: self.pins, openness, ..usual },
             self.data_dir,
         )?;
-        let listen = self.listen.unwrap_or(default.listen);
+        let (listen, advertise) = (self.listen, self.advertise.clone());
+        let listen =
+            TransportConfig { listen, advertise, ..default.for_transport() }.listen_address();
         let api = match default.roster.standing_of(&default.identity.key()) {
             Standing::Public => default.api.address,
             Standing::Hidden | Standing::Follower => default_api_address(&listen.into()),
@@ -230,6 +237,7 @@ impl Settings {
             signer: self.signer.map(|signer| Arc::new(signer) as _),
             pins_file: self.file,
             listen,
+            advertise: self.advertise,
             offload: self.offload.unwrap_or(default.offload),
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
@@ -352,6 +360,7 @@ impl Config {
             pins: self.pins.clone(),
             openness: self.openness.clone(),
             listen: Some(self.listen),
+            advertise: self.advertise.clone(),
             offload: self.offload,
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
@@ -412,6 +421,7 @@ impl Config {
             pins_file: None,
             data_dir,
             listen: usual.listen_address(),
+            advertise: None,
             offload: usual.offload,
             uplink_mbit: None,
             downlink_mbit: None,

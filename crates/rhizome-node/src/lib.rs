@@ -79,9 +79,9 @@ pub use rhizome_mesh::votes::{MAX_COMMITTEE, MAX_VOTE_LEN, Topic, Vote, VoteErro
 pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, ChangeKind, Edit, EpochStatus, Equivocation,
     EvidenceError, Finality, Genesis, Header, Height, Identity, Judge, LeadersError, MAX_LEADERS,
-    Member, MemberAddress, MemberChange, MemberFault, MemberName, NameError, Openness, PeerStatus,
-    Pin, Positions, PublicKey, Roster, RosterDigest, RosterError, Schedule, SiftedEntry,
-    SignedHeader, SignerKey, SlotClock, Standing, WitnessSet,
+    Member, MemberAddress, MemberChange, MemberFault, MemberName, MemberView, NameError,
+    NetworkView, Openness, PeerStatus, Pin, Positions, PublicKey, ReportView, Roster, RosterDigest,
+    RosterError, Schedule, SiftedEntry, SignedHeader, SignerKey, SlotClock, Standing, WitnessSet,
 };
 use rhizome_store as store;
 pub use rhizome_trace::Trace;

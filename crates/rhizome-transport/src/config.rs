@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
 
-use rhizome_mesh::{Identity, Judge, Member, MemberAddress, Openness, Pin, Roster, Tuning};
+use rhizome_mesh::{
+    Identity, Judge, Member, MemberAddress, Openness, Pin, Roster, Tuning, may_advertise,
+};
 use rhizome_net::is_own;
 
 use crate::{Archive, ConfigError, Signer, cut_offs};
@@ -34,8 +36,11 @@ pub struct TransportConfig {
     // share of the uplink. Turn it on at members that are to serve the public. See journal/open-followers.md.
     /// Whether the node follows the network as a stranger, and how many strangers it serves.
     pub openness: Openness,
-    /// The UDP address to bind, if not that of the roster.
+    /// The UDP address to bind, if not `advertise` or that of the roster.
     pub listen: Option<SocketAddr>,
+    /// Where other members reach this one, if it has moved from the address in the roster. They use the address once
+    /// it has answered them. Only a public member may have one.
+    pub advertise: Option<MemberAddress>,
     /// Whether the kernel and the network card may segment and join runs of datagrams, which saves CPU. A link whose
     /// segmented sends are lost does without by itself.
     pub offload: bool,
@@ -101,6 +106,7 @@ impl TransportConfig {
             pins: Vec::new(),
             openness: Openness::default(),
             listen: None,
+            advertise: None,
             offload: true,
             uplink_mbit: None,
             downlink_mbit: None,
@@ -119,7 +125,14 @@ impl TransportConfig {
 
     /// Whether a transport could start with these settings.
     pub fn check(&self) -> Result<(), ConfigError> {
-        own_entry(&self.identity, &self.roster)?;
+        let entry = own_entry(&self.identity, &self.roster)?;
+        if let Some(advertise) = &self.advertise {
+            let listed = entry.map(|member| &member.address).filter(|address| !address.is_none());
+            let listed = listed.ok_or(ConfigError::AdvertisedButNotPublic)?;
+            if let Some(bad) = advertise.literal().iter().find(|&to| !may_advertise(listed, to)) {
+                return Err(ConfigError::Advertised(bad));
+            }
+        }
         for (name, value, allowed) in [
             ("uplink_mbit", self.uplink_mbit.unwrap_or(1) as usize, 1..=100_000),
             ("downlink_mbit", self.downlink_mbit.unwrap_or(1) as usize, 1..=100_000),
@@ -144,6 +157,7 @@ impl TransportConfig {
             roster: Arc::clone(&self.roster),
             pins: self.pins.clone(),
             openness: self.openness.clone(),
+            advertise: self.advertise.clone(),
             uplink_mbit: self.uplink_mbit,
             downlink_mbit: self.downlink_mbit,
             retain_blocks: self.retain_blocks,
@@ -156,7 +170,8 @@ impl TransportConfig {
 
     /// [`listen`](Self::listen), or its default.
     pub fn listen_address(&self) -> SocketAddr {
-        let own = self.member().map(|member| member.address.clone()).unwrap_or_default();
+        let listed = self.member().map(|member| member.address.clone());
+        let own = self.advertise.clone().or(listed).unwrap_or_default();
         self.listen.unwrap_or_else(|| default_listen_address(&own, &self.roster))
     }
 

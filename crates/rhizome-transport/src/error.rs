@@ -19,6 +19,16 @@ pub enum ConfigError {
     /// The roster gives this producer generators whose logarithms it does not know.
     #[error("the roster's `generators` for this node were not made from its key")]
     WrongGenerators,
+    /// A hidden member or a follower would give its address away.
+    #[error(
+        "`advertise` is for members with an address in the roster, and would give this node's away; remove it"
+    )]
+    AdvertisedButNotPublic,
+    /// Other members would not try this address.
+    #[error(
+        "`advertise` has {0}, which no member would try; give a single host's address and port, on loopback or a private network only if the roster's is too"
+    )]
+    Advertised(std::net::SocketAddr),
     /// A number is outside what makes sense.
     #[error("`{name}` is {value}, but must be from {} to {}", allowed.start(), allowed.end())]
     OutOfRange {

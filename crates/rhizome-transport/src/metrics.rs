@@ -227,6 +227,7 @@ impl Snapshot {
             misses: "Runs of heights that the watermark has passed undelivered, and that may have had blocks.",
             blocks_relayed_by_hash: "Blocks fetched only to pass them on to a node that asked by hash.",
             checks: "Batches of pieces given the homomorphic check.",
+            reports_checked: "Members' reports whose signatures were verified.",
             bad_pieces: "Pieces that failed the homomorphic check.",
             cut_offs: "Peers cut off since the start.",
             expelled: "Neighbours replaced for their conduct.",

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use prometheus_client::registry::Registry;
 use rhizome_mesh::votes::{Topic, VoteError};
 use rhizome_mesh::{
-    Block, BlockHash, BlockName, Finality, Height, LeadersError, Pin, PublicKey, Roster,
+    Block, BlockHash, BlockName, Finality, Height, LeadersError, NetworkView, Pin, PublicKey,
+    Roster,
 };
 use tokio::sync::oneshot;
 
@@ -270,6 +271,11 @@ impl<H: Host> Transport<H> {
     /// The neighbours, and the peers that are cut off.
     pub async fn peers(&self) -> Result<Peers, Stopped> {
         self.ask(|driver| Peers::of(driver)).await
+    }
+
+    /// What the members say of themselves: who has upgraded, and where blocks are late.
+    pub async fn network(&self) -> Result<NetworkView, Stopped> {
+        Ok(self.ask(|driver| driver.mesh.reports(driver.now())).await?.view())
     }
 
     /// Adds the metrics, all named `rhizome_*`, to a registry of the caller's.

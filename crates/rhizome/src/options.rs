@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use rhizome_node::{ConfigError, Settings};
+use rhizome_node::{ConfigError, MemberAddress, Settings};
 
 // A doc comment here would replace that of the command.
 #[derive(Clone, clap::Args)]
@@ -14,6 +14,9 @@ pub struct Options {
     /// The UDP address to bind. It may differ from the one in the roster.
     #[arg(long, env = "RHIZOME_LISTEN", value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// Where other members reach this one, if it has moved from the address in the roster.
+    #[arg(long, env = "RHIZOME_ADVERTISE", value_name = "HOST:PORT")]
+    advertise: Option<MemberAddress>,
     /// The TCP address of the HTTP API. Any but loopback needs a token.
     #[arg(long, env = "RHIZOME_API", value_name = "IP:PORT")]
     api: Option<SocketAddr>,
@@ -56,6 +59,7 @@ impl Options {
         let file = Settings::read(&self.config)?;
         Ok(Settings {
             listen: self.listen.or(file.listen),
+            advertise: self.advertise.or(file.advertise),
             api: self.api.or(file.api),
             api_token_file: self.api_token_file.or(file.api_token_file),
             api_open: self.api_open.unwrap_or(file.api_open),

@@ -19,6 +19,7 @@ impl Kind {
             Ok(Frame::Adverts(_)) => "adverts",
             Ok(Frame::Inventory(_)) => "inventories",
             Ok(Frame::Vouchers(_)) => "vouchers",
+            Ok(Frame::ReportRequest(_) | Frame::ReportList(_) | Frame::Reports(_)) => "reports",
             _ => "other_frames",
         })
     }

@@ -204,6 +204,15 @@ pub(super) fn upload(bytes: usize) -> Duration {
     nanos(UPLOAD_CALL, UPLOAD_PER_KB, bytes)
 }
 
+/// Verifying members' reports on the packet thread.
+pub(super) fn reports(count: usize) -> Duration {
+    if count == 0 {
+        Duration::ZERO
+    } else {
+        charge("reports", nanos(count * CHECK_SIGNATURE, 0, 0))
+    }
+}
+
 /// A client's fetching a block, which it does once for each that is delivered.
 pub(super) fn serve(bytes: usize) -> Duration {
     charge("client", nanos(0, SERVE_PER_KB, bytes))

@@ -64,6 +64,7 @@ impl Star {
             identity: identity(0),
             roster,
             pins: Vec::new(),
+            advertise: None,
             uplink_mbit: Some(300),
             downlink_mbit: Some(300),
             retain_blocks: 128,

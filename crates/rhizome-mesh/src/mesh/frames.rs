@@ -87,6 +87,10 @@ impl<B: Backend> Mesh<B> {
             Frame::EpochPage { epoch, page, bytes } => {
                 self.epochs.handle_page(now, key, (epoch, page), bytes, self.table.roster())
             }
+            Frame::AddressTest(token) => {
+                self.multicast.answer(now, from, &Frame::AddressProof(token))
+            }
+            Frame::AddressProof(token) => self.handle_address_proof(peer, token),
             Frame::Canvass(canvass) => self.handle_canvass(now, from, &canvass),
             Frame::Tallies(tallies) => self.handle_tallies(now, peer, tallies),
             Frame::NamesRequest(request) => {
@@ -182,7 +186,12 @@ impl<B: Backend> Mesh<B> {
                 let (roster, links) = (&self.config.roster, &mut self.multicast.links());
                 self.bulletins.handle_request(now, from, &request, roster, links);
             }
-            Frame::Unknown { .. } => self.multicast.blame(now, peer, Observation::Useless),
+            Frame::ReportRequest(_) | Frame::ReportList(_) | Frame::Reports(_) => {
+                self.handle_view_frame(now, from, frame)
+            }
+            Frame::Unknown { .. } | Frame::AddressTest(_) | Frame::AddressProof(_) => {
+                self.multicast.blame(now, peer, Observation::Useless)
+            }
             Frame::Query(query) => self.handle_query(now, from, query),
             Frame::Offer { hops, header } => self.handle_offer(now, from, hops, header),
             Frame::Doubt { name, expected_ms } => {

@@ -17,6 +17,7 @@ mod reports;
 mod send_times;
 mod strangers;
 mod streaming;
+mod view;
 mod votes;
 mod witnesses;
 
@@ -53,6 +54,7 @@ use crate::produce::Producer;
 use crate::search::Searches;
 use crate::skip_survey::SkipSurvey;
 use crate::table::Table;
+use crate::view::View;
 
 /// One node of the mesh, with no sockets, threads, disk or clock.
 ///
@@ -82,6 +84,7 @@ pub struct Mesh<B: Backend> {
     producer: Producer,
     searches: Searches,
     strangers: strangers::Strangers,
+    view: View,
     /// What the witnesses say of blocks that searches do not find.
     denials: Canvasses,
     /// See [`Self::set_highest_signed`].
@@ -124,6 +127,7 @@ impl<B: Backend> Mesh<B> {
                 (config.openness != Default::default())
                     .then(|| Relay::new(&seed, config.roster.network_id())),
             ),
+            view: View::new(multicast.around().me, &seed),
             denials: Canvasses::for_denials(),
             highest_signed: None,
             events: VecDeque::new(),
@@ -131,6 +135,9 @@ impl<B: Backend> Mesh<B> {
             multicast,
         };
         mesh.polls.defended.extend(&recovered.defended);
+        if let Some(advertise) = &mesh.config().advertise {
+            mesh.set_own_addresses(advertise.literal());
+        }
         mesh.apply_roster(now);
         mesh.table.release_recovered(&recovered);
         for (header, bytes) in recovered.unfinished {
@@ -177,6 +184,7 @@ impl<B: Backend> Mesh<B> {
             self.review_skips(now);
             self.review_inquiries(now);
             self.review_searches(now);
+            self.review_view(now);
         }
         if self.multicast.begin_review(now) {
             let is_committing = self.commit_ahead(now);

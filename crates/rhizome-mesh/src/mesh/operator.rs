@@ -36,7 +36,11 @@ impl<B: Backend> Mesh<B> {
     /// Says where a [contact](Config::contacts) with host names is now, its IP addresses included. Links that
     /// are up stay as they are.
     pub fn set_addresses(&mut self, peer: PeerId, addresses: Addresses) {
-        self.multicast.set_addresses(peer, addresses);
+        if peer == self.multicast.around().me && self.config.advertise.is_some() {
+            self.set_own_addresses(addresses);
+        } else {
+            self.multicast.set_addresses(peer, addresses);
+        }
     }
 
     /// The contacts with host names that have left a probe or a direct request unanswered for a second.
@@ -93,10 +97,13 @@ impl<B: Backend> Mesh<B> {
         next: &Roster,
         pins: Vec<Pin>,
     ) -> Result<usize, ConfigError> {
+        let old = Arc::clone(self.roster());
         self.config = self.config.succeeded_by(next, pins)?;
         self.multicast.set_peers(now, self.config.settings());
         self.follow_multicast(now);
         self.inventories.handle_roster(&self.config);
+        self.view.handle_roster(&old, &self.config.roster);
+        self.follow_moves();
         let disowned = self.apply_roster(now);
         if self.epochs.status().is_some_and(|epoch| epoch.is_changing) {
             self.polls.renew(now);

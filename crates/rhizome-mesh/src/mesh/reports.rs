@@ -36,6 +36,9 @@ impl<B: Backend> Mesh<B> {
                 self.disputes.join(slot);
                 self.loads.join(slot);
                 self.searches.join(slot);
+                if let Some(neighbour) = self.multicast.neighbours().get(slot) {
+                    self.view.join(slot, neighbour.id, neighbour.is_source());
+                }
                 if let Some(relay) = self.strangers.relay.as_mut().filter(|_| role.is_open()) {
                     relay.join(slot);
                 }
@@ -43,6 +46,7 @@ impl<B: Backend> Mesh<B> {
             Report::Left { from: Sender { slot, id }, failed } => {
                 self.inventories.leave(slot);
                 self.searches.leave(slot);
+                self.view.leave(slot);
                 self.disputes.leave(slot);
                 self.gate.leave(slot);
                 if let Some(relay) = &mut self.strangers.relay {

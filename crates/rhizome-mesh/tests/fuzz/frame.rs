@@ -1,4 +1,4 @@
-//! The parsers of frames, and of the headers and manifests inside them.
+//! The parsers of frames, and of the headers, manifests and reports inside them.
 
 use std::time::Duration;
 
@@ -6,8 +6,10 @@ use bytes::Bytes;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use rhizome_codec::Geometry;
 use rhizome_mesh::backend::Shape;
-use rhizome_mesh::wire::{Frame, frames_in};
-use rhizome_mesh::{Backend, Header, Height, Identity, Manifest, Ristretto, SignedHeader};
+use rhizome_mesh::wire::{AgedReport, Frame, frames_in};
+use rhizome_mesh::{
+    Backend, Header, Height, Identity, Manifest, Ristretto, SignedHeader, SignedReport,
+};
 
 /// Whatever parses means the same when it is written and read again, and no signature holds.
 pub fn check(input: &[u8]) {
@@ -37,6 +39,16 @@ fn check_frame(input: &[u8]) {
             let header = any_header();
             check_manifest(&without_groups(&header), generation.into(), manifest);
             check_manifest(&header, generation.into(), manifest);
+        }
+        Frame::Reports(reports) => {
+            for AgedReport { report, .. } in reports {
+                let (fields, identity) = (report.fields(), Identity::from_secret([1; 32]));
+                assert!(report.as_bytes().len() <= SignedReport::MAX_LEN);
+                assert!(!report.is_signed::<Ristretto>(&[0; 32]));
+                assert!(fields.release.bytes().all(|byte| byte.is_ascii_graphic()));
+                let again = fields.sign::<Ristretto>(&identity, &[0; 32]).expect("a plain release");
+                assert_eq!(again.fields(), fields);
+            }
         }
         _ => {}
     }

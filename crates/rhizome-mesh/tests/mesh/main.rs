@@ -28,6 +28,7 @@ fn config(node: usize, roster: &Arc<Roster>) -> Config {
         identity: identity(node),
         roster: Arc::clone(roster),
         pins: Vec::new(),
+        advertise: None,
         uplink_mbit: Some(300),
         downlink_mbit: Some(300),
         retain_blocks: 8,

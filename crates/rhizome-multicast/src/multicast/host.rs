@@ -26,6 +26,11 @@ impl<B: Backend> Multicast<B> {
         self.messages.silences.watch(peer);
     }
 
+    /// See [`Overlay::set_advertised`].
+    pub fn set_advertised(&mut self, peer: PeerId, addresses: Addresses) {
+        self.overlay.set_advertised(peer, addresses);
+    }
+
     pub fn take_silent(&mut self, now: Time) -> Vec<PeerId> {
         self.overlay.take_silent(now).chain(self.messages.silences.take(now)).collect()
     }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use rhizome_link::{Lines, Mismatch, Offload, PeerId, Route, Time};
+use rhizome_link::{Addresses, Lines, Mismatch, Offload, PeerId, Route, Time};
 
 use super::Overlay;
 use crate::identity::Identity;
@@ -56,6 +56,11 @@ impl Overlay {
     #[inline]
     pub fn way(&self, peer: PeerId) -> Option<(Route, Offload)> {
         self.endpoint.way(peer)
+    }
+
+    /// Says where a member has shown that it is now. With no address, the roster's count again. A pin's come first.
+    pub fn set_advertised(&mut self, peer: PeerId, addresses: Addresses) {
+        self.pool.set_advertised(peer, addresses);
     }
 
     /// The peers with host names that have left a probe unanswered since the last call.

@@ -145,6 +145,7 @@ impl<R> Dispatcher<R> {
             }
             let age = mesh.age(now, height);
             self.vitals.note_stored(now, height, age);
+            mesh.set_delivery_times(self.vitals.recent.iter().copied());
             if age.is_none() {
                 self.vitals.note_newest(now, mesh.newest().unwrap_or(height));
             }

@@ -10,9 +10,11 @@ mod canvass;
 mod epoch;
 mod feedback;
 mod inventory;
+mod member_report;
 mod names;
 mod piece;
 mod poll;
+mod reports;
 mod search;
 mod spans;
 mod vouchers;
@@ -35,9 +37,11 @@ pub use epoch::{Digest, EPOCH_PAGE, Phase, Post};
 pub use feedback::{Feedback, MAX_REPORTS, RankReport};
 pub use inventory::find;
 pub use inventory::{Backlist, Inventory, MAX_HEIGHTS};
+pub use member_report::{DeliveryTimes, MemberReport, SignedReport};
 pub use names::{Name, Names, NamesRequest};
 pub use piece::{Mark, PieceHead};
 pub use poll::{Poll, PollAnswer};
+pub use reports::{AgedReport, KeyPrefix, Lane, ReportList, ReportRequest};
 pub use rhizome_link::max_payload_len as max_frame_len;
 pub use search::{Flood, Query};
 pub use spans::{MAX_SPAN_BYTES, fitting as fitting_spans};
@@ -80,6 +84,10 @@ const ATTESTATIONS: u8 = 0x3b;
 const CONFLICT: u8 = 0x38;
 const CONFLICT_HEARD: u8 = 0x39;
 const DOUBT: u8 = 0x41;
+const REPORT_REQUEST: u8 = 0x43;
+const REPORT_LIST: u8 = 0x44;
+const REPORTS: u8 = 0x45;
+const ADDRESS_TEST: u8 = 0x46;
 /// All kinds from this one on are a piece with a short head.
 const SHORT_PIECE: u8 = 0x80;
 /// The kinds that later releases may send without asking. Any other needs a version or a feature.
@@ -111,7 +119,8 @@ pub fn may_wait(payload: &[u8]) -> bool {
                     | FINGERPRINTS
                     | VOUCHERS
                     | CHALLENGE
-                    | ATTESTATIONS)
+                    | ATTESTATIONS
+                    | REPORT_REQUEST..=REPORTS)
             )
         )
     })
@@ -217,6 +226,16 @@ pub enum Frame<'a> {
     Challenge(Challenge),
     /// Witnesses' attestations, for an open follower.
     Attestations(Attestations),
+    /// Asks for news of the members' reports, or for some of them.
+    ReportRequest(ReportRequest),
+    /// Which members' reports the sender has.
+    ReportList(ReportList),
+    /// What members have signed of themselves.
+    Reports(Vec<AgedReport>),
+    /// A token that went only to an address which the receiver advertises.
+    AddressTest(u64),
+    /// The same token, returned.
+    AddressProof(u64),
     /// Asks for the receiver's post.
     RollCall,
     /// Where the sender stands among the epochs.
@@ -307,6 +326,14 @@ impl<'a> Frame<'a> {
             ATTESTATION => Frame::Attestation(take(rest)?, Attestation::parse(rest)?),
             CHALLENGE => Frame::Challenge(Challenge::parse(rest)?),
             ATTESTATIONS => Frame::Attestations(Attestations::parse(rest)?),
+            REPORT_REQUEST => Frame::ReportRequest(ReportRequest::parse(rest)?),
+            REPORT_LIST => Frame::ReportList(ReportList::parse(rest)?),
+            REPORTS => Frame::Reports(AgedReport::parse_all(rest)?),
+            ADDRESS_TEST => match rest.try_get_u8()? {
+                0 => Frame::AddressTest(rest.try_get_u64()?),
+                1 => Frame::AddressProof(rest.try_get_u64()?),
+                _ => return Err(Malformed),
+            },
             ROLL_CALL => {
                 take::<{ Post::LEN }>(rest)?;
                 Frame::RollCall
@@ -420,6 +447,22 @@ impl<'a> Frame<'a> {
                 out.put_u8(ATTESTATIONS);
                 attestations.write(out);
             }
+            Frame::ReportRequest(request) => {
+                out.put_u8(REPORT_REQUEST);
+                request.write(out);
+            }
+            Frame::ReportList(list) => {
+                out.put_u8(REPORT_LIST);
+                list.write(out);
+            }
+            Frame::Reports(reports) => {
+                out.put_u8(REPORTS);
+                reports.iter().for_each(|report| report.write(out));
+            }
+            Frame::AddressTest(token) | Frame::AddressProof(token) => {
+                out.put_slice(&[ADDRESS_TEST, matches!(self, Frame::AddressProof(_)).into()]);
+                out.put_u64(*token);
+            }
             Frame::RollCall => {
                 out.put_u8(ROLL_CALL);
                 out.put_bytes(0, Post::LEN);
@@ -511,6 +554,7 @@ impl<'a> Frame<'a> {
                 | Frame::EpochRequest { .. }
                 | Frame::NamesRequest(_)
                 | Frame::Canvass(_)
+                | Frame::AddressTest(_)
         )
     }
 
@@ -524,6 +568,7 @@ impl<'a> Frame<'a> {
                 | Frame::EpochPage { .. }
                 | Frame::Names(_)
                 | Frame::Tallies(_)
+                | Frame::AddressProof(_)
         )
     }
 

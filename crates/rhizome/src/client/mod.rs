@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rhizome_explain::Traces;
-use rhizome_node::{BLOCK_HEADER, BlockHash, Peers, Status, Trace};
+use rhizome_node::{BLOCK_HEADER, BlockHash, NetworkView, Peers, Status, Trace};
 use serde::de::DeserializeOwned;
 use ureq::http::{Method, Response};
 use ureq::{AsSendBody, Body};
@@ -89,6 +89,10 @@ impl Client {
 
     pub fn peers(&self) -> anyhow::Result<Peers> {
         self.get("/v1/peers")
+    }
+
+    pub fn network(&self) -> anyhow::Result<NetworkView> {
+        self.get("/v1/network")
     }
 
     pub fn traces(&self, path: &str) -> anyhow::Result<Traces> {

@@ -10,6 +10,7 @@ pub mod keygen;
 #[cfg(feature = "lab")]
 pub mod lab;
 pub mod lift;
+pub mod network;
 pub mod publish;
 pub mod reload;
 pub mod roster;

@@ -56,3 +56,4 @@ mod succession;
 mod token;
 mod upgrade_to_epochs;
 mod upgrades;
+mod view;

@@ -63,7 +63,8 @@ fn assert_fits(value: &Value, schema: &Value, what: &str) {
         assert!(value.get(name.as_str().unwrap()).is_some(), "{what} lacks {name}");
     }
     for (name, field) in value.as_object().into_iter().flatten() {
-        assert_fits(field, &schema["properties"][name], &format!("{what}, {name}"));
+        let described = schema["properties"].get(name).unwrap_or(&schema["additionalProperties"]);
+        assert_fits(field, described, &format!("{what}, {name}"));
     }
     list(value).for_each(|item| assert_fits(item, &schema["items"], what));
 }
