@@ -11,7 +11,7 @@ use rhizome_multicast::Around;
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::slack::Slack;
 use rhizome_multicast::slot::PerSlot;
-use rhizome_multicast::time::LIVE_FOR;
+use rhizome_multicast::time::{LIVE_FOR, LONGEST_STALL};
 use rhizome_multicast::transfer::Stage;
 use rhizome_multicast::transfers::Transfers;
 
@@ -51,17 +51,19 @@ impl InSlack {
     ) -> Turn {
         let mut passing = transfers.iter().filter(|transfer| transfer.is_passing(now));
         let newest_passing = passing.clone().filter_map(|transfer| transfer.block().born()).max();
+        self.rhythm.begin_review(now);
         for block in transfers.blocks() {
             let is_unfinished = block.stage() == Stage::Gathering && block.is_live(now);
             if let Some(born) = block.born() {
                 self.rhythm.record(now, born, is_unfinished);
             }
         }
-        let mut windows = self.windows(now, around);
+        let time_left = if is_any_sought { Duration::MAX } else { self.rhythm.time_left(now) };
+        let mut windows = self.windows(now, around, time_left);
         self.sought_at = is_any_sought.then_some(now);
         if is_any_sought {
             windows = windows.map(|window| window.max(SOUGHT_WINDOW));
-        } else if self.rhythm.is_block_near(now) {
+        } else if time_left.is_zero() {
             windows = PerSlot::default();
         }
         let missed_wait = self.slack.review(now, newest_passing.is_some() || is_any_sought);
@@ -81,15 +83,17 @@ impl InSlack {
         }
     }
 
-    /// A sender's rate is kept while old blocks wait, so each stretch of slack begins at full speed.
-    fn windows(&mut self, now: Time, around: Around<'_>) -> PerSlot<usize> {
+    /// A sender's rate is kept while old blocks wait, so each stretch of slack begins at full speed. No
+    /// window holds more than its sender delivers in the `time_left`.
+    fn windows(&mut self, now: Time, around: Around<'_>, time_left: Duration) -> PerSlot<usize> {
         let pulled_for = self.sought_at.map_or(self.slack.open_for(now), |at| now - at);
         let kept = (-pulled_for.div_duration_f32(RATE_OVER)).exp();
         self.pieces.iter_mut().for_each(|pieces| *pieces *= kept);
         let least = LEAST_WINDOWS / around.neighbours.len().max(1);
         std::array::from_fn(|slot| {
             let rtt = around.neighbours.get(slot).map_or(Duration::ZERO, |to| to.link.min_rtt);
-            let pieces = self.pieces[slot] * (rtt * 2 + WINDOW_SLACK).div_duration_f32(RATE_OVER);
+            let depth = (rtt * 2 + WINDOW_SLACK).min(time_left);
+            let pieces = self.pieces[slot] * depth.div_duration_f32(RATE_OVER);
             least + pieces as usize / GENERATION_PIECES
         })
     }
@@ -102,24 +106,39 @@ struct Rhythm {
     /// The time between the two newest.
     interval: Duration,
     tight_until: Time,
+    /// When the oldest live block that the last review found unfinished was published, and when that review was.
+    unfinished: Option<(Time, Time)>,
 }
 
 impl Rhythm {
+    /// A busy node reviews seldom, so a block counts as unfinished until the review after the last that found it so.
+    fn begin_review(&mut self, now: Time) {
+        if let Some((born, seen_at)) = self.unfinished.take()
+            && now.min(seen_at + LONGEST_STALL) - born > TIGHT
+        {
+            self.tight_until = now + LIVE_FOR;
+        }
+    }
+
     fn record(&mut self, now: Time, born: Time, is_unfinished: bool) {
         if self.newest_born < Some(born) {
             self.interval = born - self.newest_born.replace(born).unwrap_or(born);
+        }
+        if is_unfinished && self.unfinished.is_none_or(|(oldest, _)| born < oldest) {
+            self.unfinished = Some((born, now));
         }
         if is_unfinished && now - born > TIGHT {
             self.tight_until = now + LIVE_FOR;
         }
     }
 
-    /// Whether a pull would still take the cores when the next live block comes, and make it late. That holds for at
-    /// most half of the time, whenever a producer signs.
-    fn is_block_near(&self, now: Time) -> bool {
+    /// How long until a pull would still take the cores when the next live block comes, and make it late. That is zero
+    /// for at most half of the time, whenever a producer signs.
+    fn time_left(&self, now: Time) -> Duration {
         let applies = now < self.tight_until && self.interval >= 3 * WIND_DOWN;
         let due = self.newest_born.filter(|_| applies).map(|born| born + self.interval);
-        due.is_some_and(|due| due < now + WIND_DOWN && now < due + WIND_DOWN / 2)
+        due.filter(|&due| now < due + WIND_DOWN / 2)
+            .map_or(Duration::MAX, |due| due - (now + WIND_DOWN))
     }
 }
 
@@ -134,13 +153,24 @@ mod tests {
         let mut rhythm = Rhythm::default();
         rhythm.record(at(0), at(0), true);
         rhythm.record(at(interval + took), at(interval), true);
-        (interval..100_000).filter(|&ms| rhythm.is_block_near(at(ms))).count() as u64
+        (interval..100_000).filter(|&ms| rhythm.time_left(at(ms)).is_zero()).count() as u64
     }
 
     #[test]
     fn pulls_stop_before_the_next_block_only_if_the_last_had_little_time_to_spare() {
         assert!(stopped_ms(2000, 1100) > 300);
         assert_eq!(stopped_ms(2000, 900), 0);
+    }
+
+    #[test]
+    fn a_block_that_ends_between_two_reviews_counts_until_the_second() {
+        let is_tight = |seen_ms, next_ms| {
+            let mut rhythm = Rhythm::default();
+            rhythm.record(at(seen_ms), at(0), true);
+            rhythm.begin_review(at(next_ms));
+            rhythm.tight_until > at(next_ms)
+        };
+        assert!(is_tight(900, 1100) && !is_tight(900, 950) && !is_tight(500, 2000));
     }
 
     #[test]
@@ -154,12 +184,13 @@ mod tests {
         let around = multicast.around();
         // A hundred generations in the 250 ms that two round trips and the window's slack make.
         rule.pieces[0] = 100.5 * GENERATION_PIECES as f32;
-        assert_eq!(rule.windows(at(0), around)[..2], [116, 16]);
+        assert_eq!(rule.windows(at(0), around, Duration::MAX)[..2], [116, 16]);
+        assert_eq!(rule.windows(at(0), around, RATE_OVER / 2)[..2], [66, 16]);
         for ms in (0..1000).step_by(5) {
-            assert_eq!(rule.windows(at(ms), around)[0], 116);
+            assert_eq!(rule.windows(at(ms), around, Duration::MAX)[0], 116);
             rule.slack.review(at(ms), true);
         }
         rule.slack.review(at(1000), false);
-        assert_eq!(rule.windows(at(3000), around)[0], 16);
+        assert_eq!(rule.windows(at(3000), around, Duration::MAX)[0], 16);
     }
 }

@@ -63,7 +63,7 @@ use crate::output::Output;
 use crate::score::Observation;
 use crate::settings::Tuning;
 use crate::slot::{Slot, SlotSet};
-use crate::time::{LIVE_FOR, SAVE_EVERY, ms};
+use crate::time::{SAVE_EVERY, ms};
 use crate::uplink::{Outgoing, Queued, Uplink};
 
 /// The block is *ending* once a piece arrives of one of this many last source generations, or of
@@ -278,11 +278,10 @@ impl<B: Backend> Transfer<B> {
         self.seeding.as_ref().is_some_and(Seeding::has_got_out)
     }
 
-    /// At the producer, whether a block that needs the uplink for much of [`LIVE_FOR`] or longer is still leaving.
+    /// At the producer, whether a [long](Assembly::is_long) block is still leaving.
     /// A shorter one that takes so long has met a fault.
     pub fn is_leaving(&self, now: Time) -> bool {
-        let needs = self.assembly.header().fields().pace * self.assembly.sources() as u32;
-        needs > LIVE_FOR / 2
+        self.assembly.is_long()
             && self.seeding.as_ref().is_some_and(|seeding| {
                 !seeding.has_got_out()
                     && (seeding.is_getting_out(now) || self.assembly.has_just_grown(now))

@@ -15,14 +15,17 @@ const HEAVY: Duration = Duration::from_millis(100);
 impl<B: Backend> Transfer<B> {
     /// Whether a live block that can still be on time needs this node: it is not yet decoded here, or over a quarter of
     /// the peers lack it. A block that needs its producer's uplink only briefly counts once half of its time is gone, or a
-    /// fast chain would leave no slack.
+    /// fast chain would leave no slack. One that needs the uplink for longer than it has never counts.
     pub fn is_passing(&self, now: Time) -> bool {
         let block = &self.assembly;
         let Some(born) = block.born().filter(|_| block.age(now).is_some_and(|age| age < ON_TIME))
         else {
             return false;
         };
-        let is_heavy = block.header().fields().pace * block.sources() as u32 >= HEAVY;
+        if block.stated_seeding_time() > ON_TIME {
+            return false;
+        }
+        let is_heavy = block.stated_seeding_time() >= HEAVY;
         let lacking = self.peers().iter().filter(|&slot| !self.availability.has_enough(slot));
         (is_heavy || now - born > ON_TIME / 2)
             && ((block.stage() == Stage::Gathering && !block.is_own())

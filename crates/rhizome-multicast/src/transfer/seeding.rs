@@ -169,6 +169,11 @@ impl Seeding {
         self.unreceived.is_empty()
     }
 
+    /// Whether a source generation has yet to reach any neighbour.
+    pub fn is_unreceived(&self, generation: usize) -> bool {
+        self.unreceived.contains(&generation)
+    }
+
     /// Whether further source generations still reach the neighbours.
     pub fn is_getting_out(&self, now: Time) -> bool {
         self.received_at.is_some_and(|at| now - at < ON_TIME)

@@ -3,6 +3,11 @@
 //! A large block that comes more slowly than its producer sends it waits for cores or lines. Haste cannot help it
 //! before its end, and every turn, review and frame of feedback takes some of those cores. So their periods
 //! *stretch* with the block's pace, and so does the schedule by which a generation is late. See `journal/real-waste.md`.
+//!
+//! Nothing stretches at a node with cores to spare. It would save nothing that is scarce, and a withholder could put off
+//! that node's timeouts.
+
+use std::time::Duration;
 
 use rhizome_link::Time;
 use rhizome_wire::wire::STRIPES;
@@ -17,6 +22,8 @@ const MOST: f32 = 2.5;
 const MOST_EXPECTED: f32 = 2.0;
 /// Fewer generations than this show the way from the producer, and not the pace.
 const LEAST_COMPLETE: usize = 8;
+/// A node whose timers have been late by less than this during a block has cores to spare.
+const LEAST_STARVED: Duration = Duration::from_millis(5);
 /// A node that lacks no more generations than this waits for the last of each stripe, so that every delay counts.
 pub(super) const LAST_ROUND: usize = STRIPES;
 
@@ -37,7 +44,7 @@ pub(super) fn of_schedule<B: Backend>(block: &Assembly<B>) -> f32 {
 
 fn slowness<B: Backend>(block: &Assembly<B>, as_of: Time, most: f32) -> f32 {
     let is_paced = block.root().1 == Size::Large && !block.is_own() && !block.is_growing();
-    if !is_paced || block.complete() < LEAST_COMPLETE {
+    if !is_paced || block.complete() < LEAST_COMPLETE || block.starved_for() < LEAST_STARVED {
         return 1.0;
     }
     // A header may state a pace of zero, and `min` passes over what is not a number.

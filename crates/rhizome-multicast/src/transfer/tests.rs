@@ -601,6 +601,12 @@ fn a_whole_block_is_passing_while_peers_lack_it() {
 }
 
 #[test]
+fn a_block_that_cannot_leave_its_producer_in_time_holds_no_old_one_back() {
+    let is_passing = |pace_ms| Node::live_at_pace(pace_ms).transfer.is_passing(at(BORN_MS));
+    assert_eq!([15, 16].map(is_passing), [true, false]);
+}
+
+#[test]
 fn a_block_that_is_not_live_is_sent_only_in_the_slack_unless_it_is_asked_for_by_hash() {
     let mut node = Node::new(ME);
     node.around.tuning.preview.slack = true;

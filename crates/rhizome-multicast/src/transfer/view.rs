@@ -66,6 +66,8 @@ pub(super) struct View<'a, B: Backend> {
     pub socket_lag: Duration,
     /// See [`Congestion::wander`](crate::congestion::Congestion::wander).
     pub wander: Duration,
+    /// The node waits far longer for its cores than its neighbours do.
+    pub is_slow: bool,
 }
 
 impl<'a, B: Backend> View<'a, B> {
@@ -94,6 +96,7 @@ impl<'a, B: Backend> View<'a, B> {
             trace,
             socket_lag,
             wander,
+            is_slow: around.strain.is_slow(),
         }
     }
 

@@ -304,6 +304,16 @@ impl<B: Backend> Assembly<B> {
         since.max(self.born.unwrap_or(Time::ZERO))
     }
 
+    /// How long the header says that the producer's uplink needs for the block.
+    pub fn stated_seeding_time(&self) -> Duration {
+        self.header.fields().pace * self.sources as u32
+    }
+
+    /// Whether the block needs its producer's uplink for much of [`LIVE_FOR`], or longer.
+    pub fn is_long(&self) -> bool {
+        self.stated_seeding_time() > LIVE_FOR / 2
+    }
+
     /// The time from one generation to the next, as they have lately come.
     pub fn recent_pace(&self, now: Time) -> Duration {
         let recent = self.complete().clamp(1, 2 * STRIPES);

@@ -136,10 +136,15 @@ impl<B: Backend> Lateness<'_, B> {
     /// or three quarters at any pace. That one is allowed just the time that its pieces may have spent in
     /// this node's socket, or a slow node would wait for seconds for a withholder or a still slower parent.
     /// One that [is out](View::is_out) is not slow but gone, and is allowed nothing for that.
+    /// Nor does a node that is far slower than its fellows wait for the tail from one that has the block.
     fn slowdown(&self) -> Duration {
         let &Lateness { view, sender, request, .. } = self;
         if view.tuning.preview.slack && view.is_out(request.sender) {
             return view.wander;
+        }
+        let is_tail = view.is_live() && view.block.lacking() <= TAIL;
+        if view.is_slow && is_tail && view.peers.has_enough(request.sender) {
+            return view.slowdown().min(view.wander + view.socket_lag);
         }
         let is_prompt = view.now - view.block.opened_at() < LIVE_FOR / 2;
         let rest = view.block.sources() / if is_prompt { 2 } else { 4 };

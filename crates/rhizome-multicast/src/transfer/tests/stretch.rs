@@ -5,6 +5,12 @@ use super::*;
 /// With a block whose producer sends a generation every 2 ms, of which `count` have come at this pace.
 /// The pace counts from the first, so twenty show 0.95 of it.
 fn after(count: usize, pace_ms: u64) -> Node {
+    let mut node = unstarved_after(count, pace_ms);
+    node.transfer.record_stall(Duration::from_millis(5));
+    node
+}
+
+fn unstarved_after(count: usize, pace_ms: u64) -> Node {
     let mut node = Node::live_with(|header| header.pace = Duration::from_millis(2));
     node.around.tuning.preview.lean = true;
     node.play(count as u64 * pace_ms, |generation| (1 + generation as u64) * pace_ms);
@@ -30,6 +36,12 @@ fn periods_follow_the_pace_within_a_bound_and_only_in_the_middle_of_a_block() {
 }
 
 #[test]
+fn nothing_stretches_at_a_node_with_cores_to_spare() {
+    let node = unstarved_after(20, 20);
+    assert_eq!((node.stretch(), node.expects_ten_in_ms()), (Some(1.0), 20));
+}
+
+#[test]
 fn the_schedule_follows_the_pace_within_a_bound_and_a_standstill_does_not_move_it() {
     assert_eq!([1, 2, 3, 20].map(|ms| after(20, ms).expects_ten_in_ms()), [20, 20, 28, 40]);
     let mut node = after(20, 2);
@@ -50,7 +62,7 @@ fn a_piece_of_the_last_generation_is_no_end_while_over_a_round_is_lacking() {
 #[test]
 fn a_relay_that_waits_for_a_core_sends_no_thin_burst_and_more_to_a_relay_than_to_a_leaf() {
     let burst = |size, starved_ms| {
-        let mut node = after(0, 2);
+        let mut node = unstarved_after(0, 2);
         let manifests = vec![Bytes::from([0, 1].repeat(48)); GENERATIONS];
         node.transfer.load(node.now(), manifests, &vec![0; BLOCK_LEN].into());
         node.transfer.record_stall(Duration::from_millis(starved_ms));

@@ -359,6 +359,8 @@ impl Upload {
     ///
     /// A latecomer is served after all live traffic, even while the block is live. It is catching up, or
     /// wants the block by hash, and its whole block would hold up a newer one that can still be on time.
+    ///
+    /// What has yet to leave of the producer's long block keeps its place, or the next block would strand it.
     fn priority<B: Backend>(
         &self,
         view: &View<'_, B>,
@@ -368,7 +370,9 @@ impl Upload {
         neighbour: &Neighbour,
     ) -> Priority {
         let is_demoted = self.peers[slot].is_latecomer || self.is_wasteful(slot);
-        let is_pressing = view.is_live() && neighbour.is_source() && !is_demoted;
+        let is_leaving =
+            || view.block.is_long() && seeding.is_some_and(|own| own.is_unreceived(generation));
+        let is_pressing = (view.is_live() || is_leaving()) && neighbour.is_source() && !is_demoted;
         let Some(born) = view.block.born().filter(|_| is_pressing) else {
             let may_wait = !view.is_live() && self.is_second_copy(view, generation, slot);
             // Before the peer counts as stuck, it hears who has the first copy and moves its request there.
