@@ -18,11 +18,19 @@ pub enum Format {
     /// Coefficients have 3 bits, or up to 6 in a short generation, which leaves more room for the payload.
     /// Senders keep them so small by [sparse combinations](crate::Combination::stair).
     Compact = 2,
+    /// The compact format with the bytes of its coefficients in reverse. It plays a later release's.
+    #[cfg(feature = "next-release")]
+    Rehearsed = 3,
 }
 
 impl Format {
     /// Every format that this release reads, oldest first.
-    pub const ALL: [Format; 2] = [Format::Dense, Format::Compact];
+    pub const ALL: [Format; 2 + cfg!(feature = "next-release") as usize] = [
+        Format::Dense,
+        Format::Compact,
+        #[cfg(feature = "next-release")]
+        Format::Rehearsed,
+    ];
 
     /// The format of this number, if this release knows it.
     pub fn from_number(number: u8) -> Option<Format> {
@@ -39,7 +47,7 @@ impl Format {
     pub fn most_bits(self, pieces: usize) -> u8 {
         match self {
             Format::Dense => Coefficients::MAX_BITS,
-            Format::Compact => (COMPACT_BYTES * 8 / pieces.max(1)).min(DECODABLE_BITS) as u8,
+            _ => (COMPACT_BYTES * 8 / pieces.max(1)).min(DECODABLE_BITS) as u8,
         }
     }
 
@@ -50,7 +58,7 @@ impl Format {
         let unpacked = room / crate::ELEMENT_BYTES;
         match self {
             Format::Dense => unpacked.min(MAX_WIDTH),
-            Format::Compact => {
+            _ => {
                 let fitting =
                     (unpacked..=MAX_WIDTH).take_while(|&width| payload_len(width) <= room);
                 fitting.last().unwrap_or(MAX_WIDTH)
@@ -63,7 +71,7 @@ impl Format {
     pub fn coefficients_len(self, pieces: usize, bits: u8) -> usize {
         match self {
             Format::Dense => Coefficients::encoded_len(pieces, bits),
-            Format::Compact => Coefficients::packed_len(pieces, self.most_bits(pieces)),
+            _ => Coefficients::packed_len(pieces, self.most_bits(pieces)),
         }
     }
 
@@ -82,6 +90,12 @@ impl Format {
         match self {
             Format::Dense => row.write(pieces, bits, out),
             Format::Compact => row.pack(pieces, self.most_bits(pieces), out),
+            #[cfg(feature = "next-release")]
+            Format::Rehearsed => {
+                let start = out.len();
+                Format::Compact.write_coefficients(row, pieces, bits, out);
+                out[start..].reverse();
+            }
         }
     }
 
@@ -95,6 +109,13 @@ impl Format {
         match self {
             Format::Dense => Coefficients::parse(bytes, pieces),
             Format::Compact => Coefficients::unpack(bytes, pieces, self.most_bits(pieces)),
+            #[cfg(feature = "next-release")]
+            Format::Rehearsed => {
+                let (reversed, rest) =
+                    bytes.split_at(self.coefficients_len(pieces, 0).min(bytes.len()));
+                let packed = Vec::from_iter(reversed.iter().rev().copied());
+                Ok((Format::Compact.parse_coefficients(&packed, pieces)?.0, rest))
+            }
         }
     }
 }

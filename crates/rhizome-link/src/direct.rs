@@ -7,8 +7,12 @@
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use zeroize::Zeroizing;
 
-use crate::negotiation::Offer;
 use crate::wire::{DIRECT_REPLY, DIRECT_REQUEST, TAG_LEN};
+
+/// The version of direct datagrams and of their frames. It has nothing to do with a link's [`Offer`](crate::Offer), which
+/// every release may change. No handshake agrees on it, so a change takes three releases: the first also tries the new
+/// version's key on what it receives, the second sends with it, and the third drops the old one.
+const VERSION: u8 = 14;
 
 const HEAD_LEN: usize = 1 + 32 + 32 + 8;
 
@@ -68,19 +72,10 @@ impl DirectKey {
 
     /// The key that follows from a secret of the two members and their keys in the roster, given in any order.
     ///
-    /// No handshake agrees on a version. So the key depends on it, and a node cannot misread another release's frames.
-    pub fn derive(shared: &[u8; 32], members: [[u8; 32]; 2], network_id: &[u8; 32]) -> Self {
-        Self::of_version(Offer::CURRENT.oldest, shared, members, network_id)
-    }
-
-    fn of_version(
-        version: u8,
-        shared: &[u8; 32],
-        mut members: [[u8; 32]; 2],
-        network_id: &[u8; 32],
-    ) -> Self {
+    /// It also depends on the version, so that a node cannot misread frames of one that it lacks.
+    pub fn derive(shared: &[u8; 32], mut members: [[u8; 32]; 2], network_id: &[u8; 32]) -> Self {
         members.sort_unstable();
-        let parts = [&shared[..], members.as_flattened(), network_id, &[version]];
+        let parts = [&shared[..], members.as_flattened(), network_id, &[VERSION]];
         let material = Zeroizing::new(parts.concat());
         DirectKey(blake3::derive_key("rhizome link 2 direct", &material).into())
     }
@@ -128,12 +123,11 @@ mod tests {
         assert_eq!([key(3, 1, 0).open(&datagram), key(2, 1, 1).open(&datagram)], [None, None]);
     }
 
+    /// If this changes, votes and receipts no longer pass between this release and the last.
     #[test]
-    fn a_member_that_speaks_another_version_opens_no_datagram() {
-        let of = |version| DirectKey::of_version(version, &[7; 32], [[1; 32], [2; 32]], &[0; 32]);
-        let (datagram, ours) = (key(1, 2, 0).seal(HEAD, b"a secret"), Offer::CURRENT.oldest);
-        assert!(of(ours).open(&datagram).is_some());
-        assert_eq!([of(ours - 1).open(&datagram), of(ours + 1).open(&datagram)], [None, None]);
+    fn the_key_is_that_of_version_14_whatever_links_speak() {
+        let material = [&[7; 32][..], &[1; 32], &[2; 32], &[0; 32], &[14]].concat();
+        assert_eq!(*key(2, 1, 0).0, blake3::derive_key("rhizome link 2 direct", &material));
     }
 
     #[test]

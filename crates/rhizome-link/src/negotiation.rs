@@ -2,6 +2,13 @@
 //!
 //! Each puts its [`Offer`] in its handshake message, and both work out the same [`Protocol`]. The
 //! offers are authenticated with the rest of the handshake, so nobody between the two can lower them.
+//!
+//! A release offers the newest version of the one before, and no older one. So it keeps at most two framings.
+
+use crate::wire::REPORT_LEN;
+
+/// The version that the feature `next-release` adds. A control packet then has its report after its frames.
+const REHEARSED: Option<u8> = if cfg!(feature = "next-release") { Some(15) } else { None };
 
 /// What a node is able to speak.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,9 +30,31 @@ pub struct Protocol {
     pub features: u32,
 }
 
+impl Protocol {
+    /// The parts of a control packet, in the order in which this link sends them.
+    #[inline]
+    pub(crate) fn lay_out<'a>(self, report: &'a [u8], frames: &'a [u8]) -> [&'a [u8]; 2] {
+        if Some(self.version) == REHEARSED { [frames, report] } else { [report, frames] }
+    }
+
+    /// The report and the frames of a control packet, unless it is too short.
+    #[inline]
+    pub(crate) fn take_apart(self, plain: &[u8]) -> Option<(&[u8; REPORT_LEN], &[u8])> {
+        if Some(self.version) == REHEARSED {
+            plain.split_last_chunk().map(|(frames, report)| (report, frames))
+        } else {
+            plain.split_first_chunk()
+        }
+    }
+}
+
 impl Offer {
     /// What this release speaks.
-    pub const CURRENT: Offer = Offer { oldest: 14, newest: 14, features: 0 };
+    pub const CURRENT: Offer = Offer {
+        oldest: 14,
+        newest: if let Some(next) = REHEARSED { next } else { 14 },
+        features: 0,
+    };
 
     pub(crate) const LEN: usize = 6;
 

@@ -84,6 +84,8 @@ pub struct Recovered {
     pub skips: Bytes,
     /// The leaders that the host had named, as the mesh encodes them. The host may name them again instead.
     pub leaders: Bytes,
+    /// The formats that the host had chosen for this node's blocks, as the mesh encodes them.
+    pub formats: Bytes,
     /// The last [`Event::Epoch`]. It is empty if there was none, or if the disk has damaged it.
     pub epoch: Bytes,
     /// Which release began the disk.

@@ -76,7 +76,7 @@ pub use event::{Beginning, Event, Fetched, MAX_EPOCH_LEN, Message, NoBlock, Orig
 pub use evidence::{Equivocation, EvidenceError};
 pub use judge::{Admission, Judge};
 pub use mesh::Mesh;
-pub use produce::{MAX_BEGUN, StreamId};
+pub use produce::{FormatError, FormatPlan, MAX_BEGUN, MIN_SHARE, StreamId};
 pub use report::{EpochStatus, LeadersError, MAX_LEADERS, NotReady, PublishError, Status};
 pub use rhizome_codec::{Format, Kernel, KernelCeiling, prepare_parity};
 pub use rhizome_link::{Offer, PeerId, Time};
@@ -100,7 +100,7 @@ pub use rhizome_overlay::{
     RosterFetch, Schedule, SiftedEntry, SignerKey, SlotClock, Standing, SuccessionError, Votes,
     WithoutPosition, WitnessSet,
 };
-pub use rhizome_wire::header::{Header, Hub, SignedHeader, Stream};
+pub use rhizome_wire::header::{Header, Hub, SignedHeader, Stream, UnknownFormat};
 pub use rhizome_wire::manifest::Manifest;
 pub use rhizome_wire::names::{BlockHash, BlockName, Height};
 pub use rhizome_wire::spans::Span;

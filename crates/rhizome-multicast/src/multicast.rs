@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use rand::rngs::{SmallRng, StdRng};
 use rand::{RngExt, SeedableRng};
-use rhizome_link::{Class, Offer, Pacer, PeerId, QUIET, Route, Sending, Time, ip_overhead};
+use rhizome_link::{Class, Pacer, PeerId, QUIET, Route, Sending, Time, ip_overhead};
 use rhizome_overlay::{Overlay, PublicKey, Role};
 use rhizome_trace::Recorder;
 use rhizome_wire::names::Height;
@@ -121,16 +121,14 @@ impl<B: Backend> Multicast<B> {
         let known: Vec<_> =
             remembered.neighbours.iter().filter_map(|key| roster.find(key)).collect();
         let seed = secret_rng.random();
-        let offer = Offer { newest: tuning.newest_protocol, ..Offer::CURRENT };
         let scores = Scores::new(remembered.cut_offs.iter().map(|cut_off| cut_off.key));
         let around = Neighbourhood::new(me, roster.len(), tuning, scores, congestion);
-        let mut overlay =
-            Overlay::offering(offer, now, &config.identity, me, Arc::clone(roster), &known, seed)
-                .with_openness(now, &config.openness)
-                .with_pins(&config.pins)
-                .with_tuning(tuning.overlay)
-                .with_slack(tuning.preview.slack)
-                .with_trace(around.trace.clone());
+        let mut overlay = Overlay::new(now, &config.identity, me, Arc::clone(roster), &known, seed)
+            .with_openness(now, &config.openness)
+            .with_pins(&config.pins)
+            .with_tuning(tuning.overlay)
+            .with_slack(tuning.preview.slack)
+            .with_trace(around.trace.clone());
         overlay.set_may_wait(may_wait);
         let mut out = Output::new(Uplink::new(uplink));
         out.timers.set(Timer::Upkeep, now + Timer::Upkeep.period().mul_f32(rng.random()));

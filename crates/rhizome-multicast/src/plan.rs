@@ -39,8 +39,13 @@ const PACE_OVERHEAD: f32 = 1.08;
 ///
 /// A piece that outgrows a path is fragmented there, which doubles its datagrams. So it is only as wide as fits each
 /// of this node's own paths, which stand for the network's. No neighbour can push it below the roster's least.
-pub(crate) fn width(begun: Option<usize>, config: &Settings, around: &Neighbourhood) -> usize {
-    let (format, roster) = (config.tuning.format, &config.roster);
+pub(crate) fn width(
+    format: Format,
+    begun: Option<usize>,
+    config: &Settings,
+    around: &Neighbourhood,
+) -> usize {
+    let roster = &config.roster;
     if format == Format::Dense {
         return roster.width();
     }

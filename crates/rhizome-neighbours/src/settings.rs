@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use rhizome_codec::Format;
-use rhizome_link::Offer;
 use rhizome_overlay::{Identity, Openness, OverlayTuning, Pin, Roster};
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +27,7 @@ impl Settings {
     pub fn usual_width(&self) -> usize {
         match self.tuning.format {
             Format::Dense => self.roster.width(),
-            Format::Compact => *self.roster.widths().end(),
+            _ => *self.roster.widths().end(),
         }
     }
 }
@@ -40,9 +39,8 @@ impl Settings {
 pub struct Tuning {
     /// How neighbours are chosen.
     pub overlay: OverlayTuning,
-    /// The newest version of the protocol that it offers. A higher one plays a later release.
-    pub newest_protocol: u8,
-    /// The format in which it codes its own blocks, by number. It reads all. An older one plays an earlier release.
+    /// The format in which it codes its own blocks until its host names another, by number. It is one that the release
+    /// before reads. An older one plays an earlier release.
     #[serde(with = "format_number")]
     pub format: Format,
     /// Whether blocks are pushed down trees at all. If not, everything is pulled.
@@ -89,7 +87,6 @@ impl Default for Tuning {
     fn default() -> Self {
         Tuning {
             overlay: OverlayTuning::default(),
-            newest_protocol: Offer::CURRENT.newest,
             format: Format::Compact,
             push: true,
             warm_producers: 5,

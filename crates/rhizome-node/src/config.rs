@@ -283,6 +283,12 @@ impl Config {
         Opening::of(&Directory::unlocked(&self.data_dir), self.label())
     }
 
+    /// Brings the data directory to this release's format, after which the node cannot go back. The node must be stopped.
+    pub fn migrate(&self) -> Result<(), OpenError> {
+        let (directory, _lock) = Directory::lock(&self.data_dir)?;
+        Store::migrate(directory, self.label(), rand::random())
+    }
+
     /// Fails if a start or a reload would refuse the roster for what the data directory holds. It writes nothing either.
     /// With `may_disown` the roster passes although it disowns blocks there.
     pub fn check_stored_blocks(&self, may_disown: bool) -> Result<(), StartError> {

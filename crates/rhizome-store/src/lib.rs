@@ -14,6 +14,7 @@
 //! entered                             the blocks whose heights the consensus has entered
 //! bulletins                           what the keepers have last signed of the position
 //! leaders                             the leaders that the host has named
+//! formats                             the formats that the host has chosen for this node's blocks
 //! skips                               which skipped heights are proven to have no block
 //! epoch                               the witnesses in office, as this node knows them
 //! claims                              the newest start of each producer
@@ -82,7 +83,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rhizome_mesh::{BlockName, PublicKey};
 use tokio::sync::watch;
-use tracing::{error, warn};
+use tracing::{error, info, warn};
 
 use self::blocks::{Draft, Drafts};
 pub use self::claims::MAX_CLAIMS_LEN;
@@ -130,6 +131,16 @@ pub enum OpenError {
     /// A later release has migrated the directory.
     #[error("it is in format {0}, of a later release; run that, or start with an empty directory")]
     Format(u32),
+    /// The directory holds blocks that only a later release can read.
+    #[error(
+        "it holds blocks up to height {height} in format {number}, of a later release; run that until they are pruned, or start with an empty directory"
+    )]
+    BlockFormat {
+        /// The format of the highest such block.
+        number: u8,
+        /// Its height.
+        height: u64,
+    },
     /// The file system refused.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -185,14 +196,32 @@ impl Store {
         history: u64,
         salt: [u8; 32],
     ) -> Result<(Self, Found), OpenError> {
+        Self::open_keeping(Label::KEPT_FORMAT, disk, label, history, salt)
+    }
+
+    /// Migrates only a directory in a format before `kept_from`.
+    fn open_keeping(
+        kept_from: u32,
+        disk: impl Disk + 'static,
+        label: Label,
+        history: u64,
+        salt: [u8; 32],
+    ) -> Result<(Self, Found), OpenError> {
         let labels = Log::labels(&disk, label)?;
         let (opening, noted) =
-            (Opening::of_labels(&labels, label), migration::noted_origin(&labels));
+            (Opening::of_labels(&labels, label, kept_from), migration::noted_origin(&labels));
         let log_id = log::id_of(&labels).unwrap_or(std::array::from_fn(|at| salt[at]));
         let mut label = Label { origin: noted.unwrap_or(label.origin), log_id, ..label };
+        if let Opening::Keep { format } = opening {
+            info!("the data directory {opening}");
+            label.format = format;
+        }
         let Opened { mut log, records, doubt } =
             Log::open(&disk, label, history.div_ceil(2) as usize)?;
         let (mut ledger, changed) = Ledger::replay(records, history, salt);
+        if matches!(opening, Opening::Use | Opening::Keep { .. }) {
+            migration::check_block_formats(&ledger)?;
+        }
         if noted.is_none() {
             // A full disk may delay the new label until the first record.
             label.origin = migration::infer_origin(&disk, opening, &ledger)?;
@@ -274,6 +303,7 @@ impl Store {
             entered,
             bulletins,
             leaders: self.remembered_leaders(),
+            formats: self.remembered_formats(),
             skips,
             ..Found::default()
         };

@@ -3,19 +3,22 @@
 //! The format changes only when the release before could not go on from what is written. A new kind
 //! of record or file needs none, because a node keeps those that it does not know.
 //!
+//! A start leaves a directory in [the last release's format](Label::KEPT_FORMAT), so that the node can go back. Only
+//! [`Store::migrate`] ends that. Until then, whatever writes must go by the format in the log's label.
+//!
 //! Invariant: a migration is one rewrite of the log, which replaces each file atomically, and doing
 //! it twice changes nothing. So after a crash it is simply done again.
 
 use std::{fmt, io};
 
-use rhizome_mesh::{Origin, SignedHeader};
+use rhizome_mesh::{Origin, SignedHeader, UnknownFormat};
 
 use super::disk::Disk;
-use super::ledger::Ledger;
+use super::ledger::{Ledger, RECORDS_KEPT};
 use super::log::Log;
 use super::lookup::{Lookup, unreadable};
 use super::record::{Fact, Label};
-use super::{OpenError, blocks};
+use super::{OpenError, Store, blocks};
 
 /// The blocks of this format and later ones can still be sent to other nodes.
 const BLOCKS_SENT_FROM: u32 = 5;
@@ -30,6 +33,11 @@ pub enum Opening {
     Create,
     /// The directory is in this release's format.
     Use,
+    /// The node goes on in the last release's format, until the operator commits.
+    Keep {
+        /// The format that the directory is in.
+        format: u32,
+    },
     /// The node brings the directory to this release's format.
     Migrate {
         /// The format that the directory is in.
@@ -39,15 +47,45 @@ pub enum Opening {
 
 impl Opening {
     pub fn of(disk: &dyn Disk, label: Label) -> Result<Self, OpenError> {
-        Ok(Self::of_labels(&Log::labels(disk, label)?, label))
+        Ok(Self::of_labels(&Log::labels(disk, label)?, label, Label::KEPT_FORMAT))
     }
 
-    pub(super) fn of_labels(found: &[Label], label: Label) -> Self {
+    pub(super) fn of_labels(found: &[Label], label: Label, kept_from: u32) -> Self {
         match found.iter().map(|found| found.format).min() {
             None => Opening::Create,
-            Some(from) if from < label.format => Opening::Migrate { from },
-            Some(_) => Opening::Use,
+            Some(from) if from >= label.format => Opening::Use,
+            // Labels differ if a migration was cut short, and the earlier release is shut out already.
+            Some(format) if format >= kept_from && found.iter().all(|it| it.format == format) => {
+                Opening::Keep { format }
+            }
+            Some(from) => Opening::Migrate { from },
         }
+    }
+}
+
+impl Store {
+    /// Brings a directory to the label's format, which the release before cannot open.
+    pub fn migrate(
+        disk: impl Disk + 'static,
+        label: Label,
+        salt: [u8; 32],
+    ) -> Result<(), OpenError> {
+        let (store, _) = Self::open_keeping(label.format, disk, label, RECORDS_KEPT, salt)?;
+        // A start would put the new label off on a full disk.
+        Ok(store.make_room(&mut store.log.lock())?)
+    }
+}
+
+/// Refuses blocks that only a later release can read. The mesh would not know of them, and so a witness would deny them.
+pub(super) fn check_block_formats(ledger: &Ledger) -> Result<(), OpenError> {
+    let delivered = ledger.heights().filter_map(|height| ledger.delivered(height));
+    let headers = delivered.chain(ledger.unfinished()).chain(ledger.all_inherited());
+    match headers.filter_map(|header| UnknownFormat::of(&header.signed)).max_by_key(|it| it.height)
+    {
+        Some(UnknownFormat { number, height, .. }) => {
+            Err(OpenError::BlockFormat { number, height: height.0 })
+        }
+        None => Ok(()),
     }
 }
 
@@ -58,6 +96,11 @@ impl fmt::Display for Opening {
         match self {
             Opening::Create => write!(f, "is new, and will be in format {to}"),
             Opening::Use => write!(f, "is in format {to}, and will be used as it is"),
+            Opening::Keep { format } => write!(
+                f,
+                "stays in format {format}, which the earlier release can use, until \
+                 `rhizome migrate --commit` brings it to {to}"
+            ),
             Opening::Migrate { from } if *from >= BLOCKS_SENT_FROM => write!(
                 f,
                 "will be migrated from format {from} to {to}: blocks, cursors and cut-offs are \

@@ -348,8 +348,10 @@ impl Label {
     /// Anyone must be able to read a label, so its checksum has a fixed key.
     const CHECKSUM_KEY: &[u8; 32] = b"rhizome v1 data directory label.";
 
-    /// The format that this release writes. It [migrates](super::migration) earlier ones.
-    pub const FORMAT: u32 = 11;
+    /// The newest format that this release writes. It [migrates](super::migration) earlier ones.
+    pub const FORMAT: u32 = if cfg!(feature = "next-release") { 12 } else { 11 };
+    /// The oldest that it goes on writing until the operator commits: that of the release before, if the two link.
+    pub const KEPT_FORMAT: u32 = 11;
 
     pub fn new(network: [u8; 32], key: PublicKey) -> Self {
         Self { format: Self::FORMAT, network, key, origin: Origin::Own, log_id: [0; _] }

@@ -25,6 +25,7 @@ const GIVEN_POSITION: &str = "given-position";
 const BULLETINS: &str = "bulletins";
 const LEADERS: &str = "leaders";
 const MAX_LEADERS_BYTES: usize = 8 << 20;
+const FORMATS: &str = "formats";
 const SKIPS: &str = "skips";
 const MAX_COUNTED_BYTES: usize = 1 << 17;
 /// So often a start tries to read a file before it goes without.
@@ -98,7 +99,12 @@ impl Store {
 
     /// Notes the leaders that the host has named: a hash of the bytes, and those. Without them headers only wait.
     pub fn remember_leaders(&self, bytes: &[u8]) -> io::Result<()> {
-        self.replace_durably(LEADERS, &[&BlockHash::of(bytes).0[..], &counted(bytes)].concat())
+        self.replace_durably(LEADERS, &hashed(bytes))
+    }
+
+    /// Notes the formats of this node's blocks in the same way. Without them it uses the one that all can read.
+    pub fn remember_formats(&self, bytes: &[u8]) -> io::Result<()> {
+        self.replace_durably(FORMATS, &hashed(bytes))
     }
 
     /// Notes what the mesh has waived and proven of skipped heights: a hash of the bytes, and those.
@@ -181,10 +187,11 @@ impl Store {
     }
 
     pub(super) fn remembered_leaders(&self) -> Bytes {
-        self.read_side_file(LEADERS, MAX_LEADERS_BYTES, |file| {
-            let (hash, rest) = file.split_first_chunk()?;
-            parse_counted(rest).filter(|bytes| BlockHash::of(bytes).0 == *hash)
-        })
+        self.read_side_file(LEADERS, MAX_LEADERS_BYTES, |file| parse_hashed(&file))
+    }
+
+    pub(super) fn remembered_formats(&self) -> Bytes {
+        self.read_side_file(FORMATS, MAX_COUNTED_BYTES, |file| parse_hashed(&file))
     }
 
     pub(super) fn remembered_skips(&self) -> io::Result<Bytes> {
@@ -231,6 +238,16 @@ fn counted(bytes: &[u8]) -> Vec<u8> {
 fn parse_counted(file: &[u8]) -> Option<Bytes> {
     let (len, rest) = file.split_first_chunk()?;
     rest.get(..u32::from_le_bytes(*len) as usize).map(Bytes::copy_from_slice)
+}
+
+/// Counted bytes after their hash.
+fn hashed(bytes: &[u8]) -> Vec<u8> {
+    [&BlockHash::of(bytes).0[..], &counted(bytes)].concat()
+}
+
+fn parse_hashed(file: &[u8]) -> Option<Bytes> {
+    let (hash, rest) = file.split_first_chunk()?;
+    parse_counted(rest).filter(|bytes| BlockHash::of(bytes).0 == *hash)
 }
 
 fn parse_entered(bytes: &[u8]) -> Option<Vec<Span>> {

@@ -47,10 +47,11 @@ pub use reloaded::Reloaded;
 pub use rhizome_mesh::votes::{MAX_COMMITTEE, MAX_VOTE_LEN, Topic, Vote, VoteError};
 pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, ChangeKind, Edit, EpochStatus, Equivocation,
-    EvidenceError, Finality, Genesis, Header, Height, Identity, Judge, LeadersError, MAX_LEADERS,
-    Member, MemberAddress, MemberChange, MemberFault, MemberName, MemberView, NameError,
-    NetworkView, Openness, PeerStatus, Pin, Positions, PublicKey, ReportView, Roster, RosterDigest,
-    RosterError, Schedule, SiftedEntry, SignedHeader, SignerKey, SlotClock, Standing, WitnessSet,
+    EvidenceError, Finality, Format, FormatError, FormatPlan, Genesis, Header, Height, Identity,
+    Judge, LeadersError, MAX_LEADERS, Member, MemberAddress, MemberChange, MemberFault, MemberName,
+    MemberView, NameError, NetworkView, Openness, PeerStatus, Pin, Positions, PublicKey,
+    ReportView, Roster, RosterDigest, RosterError, Schedule, SiftedEntry, SignedHeader, SignerKey,
+    SlotClock, Standing, WitnessSet,
 };
 pub use rhizome_net::SmallBuffers;
 pub use rhizome_trace::Trace;

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use prometheus_client::registry::Registry;
 use rhizome_mesh::votes::{Topic, VoteError};
 use rhizome_mesh::{
-    Block, BlockHash, BlockName, Finality, Height, LeadersError, NetworkView, Pin, PublicKey,
-    Roster,
+    Block, BlockHash, BlockName, Finality, Format, FormatError, FormatPlan, Height, LeadersError,
+    NetworkView, Pin, PublicKey, Roster,
 };
 use tokio::sync::oneshot;
 
@@ -90,6 +90,27 @@ impl<H: Host> Transport<H> {
     pub async fn leader(&self, height: impl Into<Height>) -> Result<Option<PublicKey>, Stopped> {
         let height = height.into();
         self.ask(move |driver| driver.mesh.leader(height)).await
+    }
+
+    /// Codes this node's blocks in a format from a height on, in place of any switch whose height is still to come. Blocks
+    /// that are signed or begun keep theirs. A newer format is refused unless [nearly all](rhizome_mesh::MIN_SHARE) the stake
+    /// reads it, or it `is_forced`.
+    ///
+    /// Each start begins with the release's usual format. Say it again then, and force it if the switch is behind you.
+    pub async fn set_format(
+        &self,
+        format: Format,
+        from: impl Into<Height>,
+        is_forced: bool,
+    ) -> Result<(), FormatError> {
+        let from = from.into();
+        let set = self.ask(move |driver| driver.mesh.set_format(format, from, is_forced));
+        set.await.or(Err(FormatError::Stopped))?
+    }
+
+    /// The formats of this node's blocks.
+    pub async fn format(&self) -> Result<FormatPlan, Stopped> {
+        self.ask(|driver| driver.mesh.format()).await
     }
 
     /// Signs a block and begins to send it, with a [note](crate::Header::note) for the other members'

@@ -33,6 +33,8 @@ enum Command {
     Evidence(commands::evidence::Args),
     Reload(commands::reload::Args),
     Lift(commands::lift::Args),
+    Format(commands::format::Args),
+    Migrate(commands::migrate::Args),
     #[cfg(feature = "lab")]
     #[command(flatten)]
     Lab(Box<commands::lab::Command>),
@@ -67,6 +69,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Evidence(args) => commands::evidence::run(args),
         Command::Reload(args) => commands::reload::run(args),
         Command::Lift(args) => commands::lift::run(args),
+        Command::Format(args) => commands::format::run(args),
+        Command::Migrate(args) => commands::migrate::run(args),
         #[cfg(feature = "lab")]
         Command::Lab(command) => commands::lab::run(*command),
         Command::Completions(args) => commands::completions::run(args),

@@ -129,6 +129,7 @@ impl Store {
             entered,
             bulletins: self.bulletins.clone(),
             leaders: Bytes::new(),
+            formats: Bytes::new(),
             skips: self.skips.clone(),
             epoch: self.epoch.clone(),
             origin: Origin::Own,

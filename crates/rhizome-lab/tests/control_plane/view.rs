@@ -72,7 +72,6 @@ fn shares_are_of_the_stake_and_a_member_that_stops_keeps_its_last_word_as_silent
     let mut entries = members(8, 1);
     (entries[6].stake, entries[7].stake) = (3, 1 << 60);
     let mut net = with_reports(Net::new(8, roster(entries, TURNS)));
-    net.nodes[7].config.tuning.newest_protocol += 1;
     (0..8).filter(|&node| node != 6).for_each(|node| net.start(node));
     net.run(10_000);
     let nearly_all = net.mesh(0).stake_that_reads(2);
@@ -85,7 +84,7 @@ fn shares_are_of_the_stake_and_a_member_that_stops_keeps_its_last_word_as_silent
         [1., 1., 0., 0.]
     );
     let protocols = Vec::from_iter(view(&net, 0).protocols.into_values());
-    assert!(protocols[0] == 1.0 && protocols[protocols.len() - 1] < 1.0, "{protocols:?}");
+    assert_eq!(protocols, [1.0]);
 
     net.stop(7);
     net.run(9000);
@@ -101,10 +100,10 @@ fn a_member_with_an_empty_disk_outbids_its_last_life_again_and_again() {
     net.run(30_000);
     for life in 1..=4 {
         net.wipe(5);
-        net.nodes[5].config.tuning.newest_protocol = 20 + life;
+        net.nodes[5].config.roster = roster(members(COUNT, 1), TURNS).with_number(20 + life).into();
         net.start(5);
         let is_known = |net: &Net, node| {
-            report(net, node, 5).is_some_and(|report| report.protocols[1] == 20 + life)
+            report(net, node, 5).is_some_and(|report| report.roster_number == 20 + life)
                 && view(net, node).reported == 1.0
         };
         assert!(spreads(&mut net, 10, 0..COUNT, is_known), "life {life}");

@@ -4,6 +4,7 @@ mod blocks;
 mod by_hash;
 mod conflicts;
 mod finality;
+mod formats;
 mod frames;
 #[cfg(feature = "hostile")]
 mod hostile;
@@ -121,7 +122,7 @@ impl<B: Backend> Mesh<B> {
             fetcher: Fetcher::new(around.downlink_rate(), config.tuning.preview),
             inquiries: Inquiries::default(),
             loads: Loads::default(),
-            producer: Producer::new(config.identity.clone(), &seed, &recovered.segments),
+            producer: Producer::new(&config, &seed, &recovered),
             searches: Searches::default(),
             strangers: strangers::Strangers::new(
                 (config.openness != Default::default())

@@ -46,7 +46,7 @@ impl<B: Backend> Mesh<B> {
             key: roster.member(me).key,
             serial: 0,
             formats: Format::ALL.iter().map(|format| 1 << format.number()).sum(),
-            protocols: Offer::CURRENT.oldest..=config.tuning.newest_protocol,
+            protocols: Offer::CURRENT.oldest..=Offer::CURRENT.newest,
             roster: roster.short_digest(),
             roster_number: roster.number(),
             height: newest.map(|entry| entry.height()).unwrap_or_default(),

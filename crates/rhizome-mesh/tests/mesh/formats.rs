@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rhizome_codec::{Format, Geometry};
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{Header, Height, Ristretto, SignedHeader};
+use rhizome_mesh::{BlockHash, Header, Height, PublishError, Ristretto, SignedHeader};
 
 use crate::identity;
 use crate::streams::net::{FAR, NODES, Net, OTHER, PRODUCER, Setup, USUAL, block};
@@ -90,6 +90,37 @@ fn blocks_of_both_formats_are_served_from_the_disk_to_a_node_that_has_lost_them(
     net.hosts[FAR].delivered.clear();
     (0..NODES).for_each(|node| net.restart(node));
     (1..=2).for_each(|height| net.expect_everywhere(Height(height), &block(height, LEN), 20_000));
+}
+
+#[test]
+fn a_producer_switches_at_the_height_and_a_signed_block_keeps_its_header() {
+    let net = &mut Net::with(COMPACT);
+    net.meshes[PRODUCER].set_format(Format::Dense, Height(2), false).unwrap();
+    assert_eq!(
+        [1, 2].map(|at| spread(net, PRODUCER, at).format()),
+        [Format::Compact, Format::Dense]
+    );
+
+    let signed = net.meshes[PRODUCER].header(Height(2)).cloned();
+    net.meshes[PRODUCER].set_format(Format::Compact, Height(1), false).unwrap();
+    let again = net.call(PRODUCER, |mesh, now| mesh.publish(now, Height(2), block(2, LEN)));
+    assert_eq!(again, Err(PublishError::Taken { hash: BlockHash::of(&block(2, LEN)) }));
+    assert_eq!(net.meshes[PRODUCER].header(Height(2)), signed.as_ref());
+    assert_eq!(spread(net, PRODUCER, 3).format(), Format::Compact);
+}
+
+#[test]
+fn a_stream_ends_in_the_format_in_which_it_has_begun() {
+    let (net, bytes) = (&mut Net::with(COMPACT), block(1, 4 * LEN));
+    let id = net.begin(PRODUCER, Height(1), &bytes[..2 * LEN]);
+    net.run(500);
+    net.meshes[PRODUCER].set_format(Format::Dense, Height(1), false).unwrap();
+    net.build(PRODUCER, id, &bytes[2 * LEN..]);
+    net.publish(PRODUCER, Height(1), &bytes);
+    net.expect_everywhere(Height(1), &bytes, 10_000);
+    let header = net.hosts[FAR].delivered[&Height(1)].header.fields();
+    assert_eq!((header.stream.is_some(), header.geometry.format()), (true, Format::Compact));
+    assert_eq!(spread(net, PRODUCER, 2).format(), Format::Dense);
 }
 
 fn usual_header(net: &mut Net) -> Header {

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rhizome_codec::Geometry;
+use rhizome_codec::{Format, Geometry};
 use rhizome_link::Time;
-use rhizome_wire::header::{Header, SignedHeader};
+use rhizome_wire::header::Header;
 use rhizome_wire::names::{BlockName, Height};
 
 use super::Multicast;
@@ -15,18 +15,17 @@ use crate::plan;
 use crate::transfer::{InFlight, Transfer};
 
 impl<B: Backend> Multicast<B> {
-    /// Drafts the header for a block of `len` bytes, unless that is too large. It may have `begun` as a stream with this
-    /// segment. The hash and `previous` are filled in later.
+    /// Drafts the header for a block of `len` bytes, unless that is too large. It may have `begun` as a stream at this
+    /// width. The hash and `previous` are filled in later.
     pub fn draft(
         &self,
         height: Height,
         (note, len): (Bytes, usize),
-        begun: Option<&SignedHeader>,
+        (format, begun): (Format, Option<usize>),
     ) -> Option<Header> {
         let (config, around, roster) = (&self.config, &self.around, &self.config.roster);
-        let width = self.width(begun);
-        let geometry =
-            Geometry::new(len, width).ok().map(|cut| cut.in_format(config.tuning.format));
+        let width = self.width((format, begun));
+        let geometry = Geometry::new(len, width).ok().map(|cut| cut.in_format(format));
         let geometry = geometry.filter(|_| len <= roster.max_block_size());
         let loss = around.neighbours.mean_loss_out();
         let draft = Header {
@@ -55,9 +54,8 @@ impl<B: Backend> Multicast<B> {
     }
 
     /// The width of the pieces in such a [draft](Self::draft).
-    pub fn width(&self, begun: Option<&SignedHeader>) -> usize {
-        let begun = begun.map(|segment| segment.fields().geometry.width());
-        plan::width(begun, &self.config, &self.around)
+    pub fn width(&self, (format, begun): (Format, Option<usize>)) -> usize {
+        plan::width(format, begun, &self.config, &self.around)
     }
 
     /// For how long a block will fill the uplink, beyond the generations that were `streamed`. Blocks have lately come

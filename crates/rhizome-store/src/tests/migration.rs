@@ -5,7 +5,7 @@ use rhizome_mesh::CutOff;
 use super::fake_disk::{Failure, FakeDisk, Survivors};
 use super::{HISTORY, TestBlock, entries, open, story, try_open};
 use crate::record::Record;
-use crate::{BLOCKS, Disk, Fact, Label, Ledger, OpenError, ReadError, Store};
+use crate::{BLOCKS, Disk, Fact, Label, Ledger, OpenError, Opening, ReadError, Store};
 
 #[test]
 fn a_migration_cut_short_anywhere_keeps_the_log_and_the_blocks_and_lets_no_height_be_used_again() {
@@ -111,6 +111,57 @@ fn a_directory_of_format_5_on_a_full_disk_opens_and_is_migrated_before_its_first
     disk.set_full(false);
     TestBlock::at(2).deliver(&store).unwrap();
     assert!(matches!(open_as_old(&disk.backup()), Err(OpenError::Format(Label::FORMAT))));
+}
+
+fn label_of_the_next_release() -> Label {
+    Label { format: Label::FORMAT + 1, ..Label::new([1; 32], [2; 32].into()) }
+}
+
+/// A directory in which this release has delivered block 1, and the next one block 2.
+fn used_by_both_releases() -> FakeDisk {
+    let disk = FakeDisk::default();
+    TestBlock::at(1).deliver(&try_open(&disk).unwrap().0).unwrap();
+    let (next, _) =
+        Store::open(disk.clone(), label_of_the_next_release(), HISTORY, [0; 32]).unwrap();
+    TestBlock::at(2).deliver(&next).unwrap();
+    next.log.lock().distrust();
+    next.save_epoch(b"an epoch").unwrap();
+    disk
+}
+
+#[test]
+fn the_last_release_can_use_a_directory_until_the_operator_commits() {
+    let (disk, next) = (used_by_both_releases(), label_of_the_next_release());
+    assert_eq!(Opening::of(&disk, next).unwrap(), Opening::Keep { format: Label::FORMAT });
+    let (store, found) = try_open(&disk).unwrap();
+    (1..=2).for_each(|height| TestBlock::at(height).assert_held(&store));
+    assert_eq!(found.epoch, "an epoch");
+    drop(store);
+
+    Store::migrate(disk.clone(), next, [0; 32]).unwrap();
+    assert_eq!(Opening::of(&disk, next).unwrap(), Opening::Use);
+    assert!(matches!(try_open(&disk), Err(OpenError::Format(format)) if format == next.format));
+}
+
+#[test]
+fn a_commit_that_loses_power_leaves_a_whole_directory_for_both_releases_or_for_the_next_alone() {
+    let next = label_of_the_next_release();
+    for steps in 0.. {
+        let disk = used_by_both_releases();
+        disk.fail_after(steps, Failure::Forever);
+        let was_whole = Store::migrate(disk.clone(), next, [0; 32]).is_ok();
+        disk.lose_power(Survivors::Drawn(steps));
+        disk.heal();
+        let can_go_back = try_open(&disk.backup()).is_ok();
+        let opening = Opening::of(&disk, next).unwrap();
+        assert_eq!(matches!(opening, Opening::Keep { .. }), can_go_back, "after {steps} steps");
+        let (store, found) = Store::open(disk, next, HISTORY, [0; 32]).unwrap();
+        (1..=2).for_each(|height| TestBlock::at(height).assert_held(&store));
+        assert_eq!(found.epoch, "an epoch");
+        if was_whole {
+            return assert_eq!(opening, Opening::Use);
+        }
+    }
 }
 
 #[test]

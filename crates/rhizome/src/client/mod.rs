@@ -50,6 +50,11 @@ impl Client {
         parse(self.ask(Method::PUT, path, body, Expected::Json, PUT_PATIENCE)?)
     }
 
+    /// A `PUT` whose answer has no body.
+    pub fn set(&self, path: &str, body: &serde_json::Value) -> anyhow::Result<()> {
+        self.ask(Method::PUT, path, body.to_string(), Expected::Nothing, PATIENCE).map(drop)
+    }
+
     pub fn post<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
         parse(self.ask(Method::POST, path, "", Expected::Json, PATIENCE)?)
     }

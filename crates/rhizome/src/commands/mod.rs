@@ -4,12 +4,14 @@ pub mod completions;
 pub mod config;
 pub mod evidence;
 pub mod explain;
+pub mod format;
 pub mod get;
 pub mod init;
 pub mod keygen;
 #[cfg(feature = "lab")]
 pub mod lab;
 pub mod lift;
+pub mod migrate;
 pub mod network;
 pub mod publish;
 pub mod reload;

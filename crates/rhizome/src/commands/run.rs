@@ -41,21 +41,10 @@ pub struct Args {
     #[cfg(feature = "lab")]
     #[arg(long, hide = true)]
     sync_delay_us: Option<u64>,
-    // This lets a test play an upgrade before there is a next release. It is off because the node then claims a version
-    // that it does not have. Give it only in such tests. There is no gain to measure. See journal/upgrades.md.
-    /// Offer protocol versions up to this one, as a later release would. Tests of upgrades do so.
-    #[cfg(feature = "lab")]
-    #[arg(long, hide = true)]
-    newest_protocol: Option<u8>,
 }
 
 impl Args {
     fn start(&self, config: Config) -> Result<Node, StartError> {
-        #[cfg(feature = "lab")]
-        let config = {
-            let newest_protocol = self.newest_protocol.unwrap_or(config.tuning.newest_protocol);
-            Config { tuning: rhizome_mesh::Tuning { newest_protocol, ..config.tuning }, ..config }
-        };
         #[cfg(feature = "lab")]
         if let Some(delay) = self.sync_delay_us.map(Duration::from_micros) {
             return Node::start_on(config, |disk| rhizome_lab::devnet::SlowSyncs(disk, delay));

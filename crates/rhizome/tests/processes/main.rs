@@ -22,6 +22,7 @@ mod explain;
 mod fast_links;
 mod faults;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod formats;
 mod heap;
 mod host_finality;
 #[cfg(feature = "lab")]
@@ -46,6 +47,7 @@ mod pins;
 mod position;
 mod proxy;
 mod python;
+mod rolling;
 mod roster_api;
 mod siege;
 mod signer;

@@ -59,7 +59,7 @@ pub(super) fn mixes<B: Backend>(
     let draw = |_| match shape.format {
         _ if rows.is_empty() => None,
         Format::Dense => Combination::draw(&rows, rng),
-        Format::Compact => Some(Combination::within(&rows, bits, rng)),
+        _ => Some(Combination::within(&rows, bits, rng)),
     };
     (0..count).map_while(draw).collect()
 }

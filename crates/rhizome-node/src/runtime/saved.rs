@@ -1,27 +1,28 @@
-//! The leaders on their way to the disk, and the callers who wait for that.
+//! What the host has said, on its way to the disk, and the callers who wait for that.
 //!
-//! A chain may name an epoch's leaders once, hours ahead. So no list is acknowledged that a restart could lose.
+//! A chain may name an epoch's leaders or a format once, hours ahead. So nothing is acknowledged that a restart could lose.
+
+use std::io;
 
 use bytes::Bytes;
 use tokio::sync::watch;
 
 use crate::Stopped;
-use crate::store::Store;
 
 #[derive(Clone, Default)]
 struct State {
-    /// All leaders, as of the last list.
+    /// All of it, as of the last call.
     newest: Bytes,
-    /// How many lists have brought news, and how many of those the disk has.
+    /// How many calls have brought news, and how many of those the disk has.
     given: u64,
     saved: u64,
     is_closed: bool,
 }
 
 #[derive(Default)]
-pub struct SavedLeaders(watch::Sender<State>);
+pub struct Saved(watch::Sender<State>);
 
-impl SavedLeaders {
+impl Saved {
     pub fn handle_given(&self, newest: Bytes) {
         self.0.send_modify(|state| (state.newest, state.given) = (newest, state.given + 1));
     }
@@ -31,10 +32,10 @@ impl SavedLeaders {
         state.saved < state.given
     }
 
-    /// Writes the leaders if that is due. After a failure, which the store reports, it still is.
-    pub fn save(&self, store: &Store) {
+    /// Writes it if that is due. After a failure, which the store reports, it still is.
+    pub fn save(&self, write: impl FnOnce(&[u8]) -> io::Result<()>) {
         let State { newest, given, saved, .. } = self.0.borrow().clone();
-        if saved < given && store.remember_leaders(&newest).is_ok() {
+        if saved < given && write(&newest).is_ok() {
             self.0.send_modify(|state| state.saved = given);
         }
     }
@@ -44,7 +45,7 @@ impl SavedLeaders {
         self.0.send_modify(|state| state.is_closed = true);
     }
 
-    /// Waits until the disk has every list so far.
+    /// Waits until the disk has all that was given so far.
     pub async fn durable(&self) -> Result<(), Stopped> {
         let given = self.0.borrow().given;
         let mut states = self.0.subscribe();
