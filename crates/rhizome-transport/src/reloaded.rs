@@ -41,6 +41,9 @@ pub struct Reloaded {
     /// The entries that differ.
     #[serde(default)]
     pub changes: Vec<MemberChange>,
+    /// What is allowed, and likely to be a mistake.
+    #[serde(default)]
+    pub warnings: Vec<String>,
 }
 
 /// The packet thread's account of a change. The caller's thread compares the rosters, which may be large.
@@ -72,6 +75,7 @@ impl Succession {
             reordered: old.is_reordered_in(new),
             settings: old.edits(new),
             changes,
+            warnings: Vec::from_iter(new.loopback_warning()),
         }
     }
 
@@ -86,6 +90,7 @@ impl Succession {
                 "the roster disowns recent blocks; nodes that missed them cannot fetch them"
             );
         }
+        change.warnings.iter().for_each(|warning| warn!("{warning}"));
         let own_key = self.new.identity.key();
         if change.changes.iter().any(|member| member.key == own_key && has_moved(member)) {
             warn!(

@@ -41,6 +41,14 @@ impl Display for Report {
             row(f, "after the last byte", streams.after_last_byte_ms, 0)?;
         }
         row(f, "to two thirds of the stake", self.two_thirds_of_stake_ms, 0)?;
+        if (self.two_thirds_of_stake_ms.zip(latency.overall))
+            .is_some_and(|(stake, owed)| stake.max > owed.max)
+        {
+            writeln!(
+                f,
+                "  (that waited for members that were hostile, down or cut off; no promise covers it)"
+            )?;
+        }
         if let Some(votes) = self.votes {
             row(f, "votes beyond the delay, ms", votes.beyond_delay_ms, 0)?;
             row(f, "  each sender's first", votes.first_beyond_delay_ms, 0)?;

@@ -33,7 +33,11 @@ fn hostile_stake_never_delivers_and_a_follower_has_none() {
             *role = Role::Hostile { kind: "withholder".into(), target: None };
         }
     });
-    assert_eq!(figures(hostile), json!([null, null]));
+    let report = hostile.report();
+    assert!(report.to_string().contains("no promise covers it"));
+    assert!(!with_a_late_stake(3).report().to_string().contains("no promise covers it"));
+    let json = &report.to_json()["two_thirds_of_stake_ms"];
+    assert_eq!(json!([json["p50"], json["p99"]]), json!([null, null]));
     let follower = with_a_late_stake(3).add(0.0, Fact::Unlisted { node: 5 });
     assert_eq!(figures(follower), json!([500.0, 500.0]));
 }

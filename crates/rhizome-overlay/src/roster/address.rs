@@ -7,6 +7,8 @@ use std::str::FromStr;
 use rhizome_link::Addresses;
 use serde::{Deserialize, Serialize};
 
+use super::Roster;
+
 /// Up to [`Addresses::MAX`] places, each an IP address or a host name with a port. The default has
 /// none, and cannot be written: a file leaves it out.
 ///
@@ -45,7 +47,29 @@ enum Written {
     List(Vec<String>),
 }
 
+impl Roster {
+    /// Names a member that has only loopback addresses while others have not. `rhizome keygen` prints one unless it is given another.
+    pub fn loopback_warning(&self) -> Option<String> {
+        let (local, others): (Vec<_>, Vec<_>) =
+            self.public_members().partition(|member| member.address.is_loopback());
+        let first = local.first().filter(|_| !others.is_empty())?;
+        Some(format!(
+            "other hosts cannot reach {} of the members, whose addresses are loopback; the first is {} at {}",
+            local.len(),
+            first.key,
+            first.address
+        ))
+    }
+}
+
 impl MemberAddress {
+    fn is_loopback(&self) -> bool {
+        self.0.iter().all(|place| match place {
+            Place::Ip(address) => address.ip().to_canonical().is_loopback(),
+            Place::Name(name, _) => name.eq_ignore_ascii_case("localhost"),
+        })
+    }
+
     /// Whether the address has no place.
     pub fn is_none(&self) -> bool {
         self.0.is_empty()

@@ -176,6 +176,7 @@ fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Res
     if config.roster.without_position() == Some(WithoutPosition::WaitsByDefault) {
         warnings.push("several producers are in office at once, so blocks stop after the horizon unless hosts give the position; if they do, put `positions = \"given\"` in the roster, and if not, a clock or `positions = \"trusted\"`".into());
     }
+    warnings.extend(config.roster.loopback_warning());
     warnings.extend(config.trusted_producers());
     warnings.extend(config.signer_warning().map(String::from));
     if is_producer && config.publish_quorum == Some(0) && config.roster.len() > 1 {

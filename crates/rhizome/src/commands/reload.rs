@@ -75,6 +75,9 @@ fn print(out: &mut impl Write, reloaded: &Reloaded) -> io::Result<()> {
     if disowned > 0 {
         writeln!(out, "it disowns {disowned} recent blocks, which no node can fetch any more")?;
     }
+    for warning in &reloaded.warnings {
+        writeln!(out, "warning: {warning}")?;
+    }
     if reloaded.dry_run {
         print_changes(out, reloaded)?;
     }

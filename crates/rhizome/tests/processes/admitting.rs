@@ -40,6 +40,7 @@ fn init_draws_salts_and_gives_each_height_to_one_producer() {
         assert_eq!(roster.ids().filter(|&id| roster.may_produce(id, height)).count(), 1);
     }
     assert_eq!(init("any", "--producers 3 --any-height").schedule(), Schedule::Any);
+    assert_eq!(init("given", "--producers 3 --given-leaders").schedule(), Schedule::Given);
 }
 
 #[test]

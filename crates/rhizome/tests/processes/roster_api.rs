@@ -85,6 +85,18 @@ fn a_dry_run_gives_the_answer_of_the_real_call_and_changes_nothing() {
 }
 
 #[test]
+fn a_dry_run_warns_of_loopback_addresses_among_others() {
+    let (network, mut members) = started(3, 2);
+    let warnings = |members: &[Member]| {
+        put(&network.nodes[0], "?dry_run=true", all(members).to_toml()).json()["warnings"].clone()
+    };
+    assert_eq!(warnings(&members), json!([]));
+    // A dry run dials nobody.
+    members[2].address = "192.0.2.1:7400".parse().unwrap();
+    assert!(warnings(&members)[0].as_str().unwrap().contains("cannot reach 2 of the members"));
+}
+
+#[test]
 fn the_roster_comes_back_in_the_order_in_which_it_was_put() {
     let (network, members) = started(4, 3);
     for order in [&[2, 3, 0, 1][..], &[1, 0, 3], &[3, 2, 1, 0]] {

@@ -10,7 +10,7 @@ use rhizome_mesh::Member;
 use serde::Deserialize;
 
 use super::file::parse_edited;
-use crate::output::stdout;
+use crate::output::{stderr, stdout};
 
 /// Add entries to a roster file, each with a new random salt.
 ///
@@ -73,6 +73,9 @@ pub fn run(Args { roster: path, stake, entries }: Args) -> anyhow::Result<ExitCo
         text.lines().filter(is_shown).try_for_each(|line| writeln!(stdout(), "    {line}"))?;
     }
     writeln!(stdout(), "roster {}: {} members", roster.digest(), roster.len())?;
+    if let Some(warning) = roster.loopback_warning() {
+        writeln!(stderr(), "warning: {warning}")?;
+    }
     Ok(ExitCode::SUCCESS)
 }
 
