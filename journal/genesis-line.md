@@ -35,5 +35,5 @@ So a reload and `config check` refuse it with the line too, unless that is a ref
 
 ## Checked
 
-`processes/{epochs,succession,editing}.rs` run real processes. `processes/upgrade_to_epochs.rs` takes a network from the binary that `RHIZOME_PREVIOUS` names.
+`processes/{epochs,succession,editing}.rs` run real processes. `processes/upgrade_at_once.rs` takes a network from the binary that `RHIZOME_PREVIOUS` names.
 Without that variable the present build plays both parts. The rolling test in `upgrades.rs` needs two releases that link, so it cannot be given 0.3.0.

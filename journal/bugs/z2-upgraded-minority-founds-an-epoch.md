@@ -8,6 +8,6 @@
 
 **Fix.** It waits until every public producer whose term has not ended runs the new release, or all public members but one do. For a hidden producer it waits for the juries of its term.
 
-**Test.** `upgraded_witnesses_found_nothing_while_a_producer_could_confirm_blocks_without_them` in `crates/rhizome-lab/tests/control_plane/foundings.rs`.
+**Since 0.6.0** that fix and its test are gone: a directory from before epochs always waits for all public members but one. See [upgrades](../upgrades.md#less-to-carry).
 
 **Cost.** An upgrade from 0.3.0 needs the producers. A hidden producer's old list of witnesses is still unknown.

@@ -8,6 +8,6 @@
 
 **Fix.** It reads the node's version first, and refuses one before 0.4.0.
 
-**Test.** `a_dry_run_is_not_sent_to_a_node_that_would_reload` in `crates/rhizome/tests/processes/commands.rs`.
+**Since 0.6.0** that check and its test are gone. Use its commands only on nodes of 0.5.0 or later.
 
 **Cost.** One more request.

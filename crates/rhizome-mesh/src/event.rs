@@ -117,11 +117,8 @@ pub enum Origin {
     Memory,
     /// A release with epochs. The host says so of any disk that has ever had an epoch.
     Own,
-    /// Release 0.3.0, in which each producer had a jury.
-    Juries,
-    /// An earlier release, which counted copies. A disk that 0.3.0 took over counts here if it still
-    /// held a block of that earlier release.
-    Copies,
+    /// Release 0.3.0 or an earlier one, or one that the host cannot tell.
+    BeforeEpochs,
 }
 
 /// The most bytes in an [`Event::Epoch`].

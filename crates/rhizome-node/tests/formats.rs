@@ -119,32 +119,32 @@ fn with_store<T>(config: &Config, visit: impl FnOnce(&Store, Origin) -> T) -> T 
 
 #[tokio::test]
 async fn format_1_opens_whole() {
-    opens_whole("1", 1, Origin::Copies).await;
+    opens_whole("1", 1, Origin::BeforeEpochs).await;
 }
 
 #[tokio::test]
 async fn format_3_opens_whole() {
-    opens_whole("3", 3, Origin::Copies).await;
+    opens_whole("3", 3, Origin::BeforeEpochs).await;
 }
 
 #[tokio::test]
 async fn format_4_opens_whole() {
-    opens_whole("4", 4, Origin::Copies).await;
+    opens_whole("4", 4, Origin::BeforeEpochs).await;
 }
 
 #[tokio::test]
 async fn format_5_opens_whole() {
-    opens_whole("5", 5, Origin::Copies).await;
+    opens_whole("5", 5, Origin::BeforeEpochs).await;
 }
 
 #[tokio::test]
 async fn format_6_opens_whole() {
-    opens_whole("6", 6, Origin::Juries).await;
+    opens_whole("6", 6, Origin::BeforeEpochs).await;
 }
 
 #[tokio::test]
-async fn format_6_with_blocks_of_format_5_keeps_the_earlier_origin() {
-    opens_whole("5-6", 6, Origin::Copies).await;
+async fn format_6_with_blocks_of_format_5_opens_whole() {
+    opens_whole("5-6", 6, Origin::BeforeEpochs).await;
 }
 
 #[tokio::test]

@@ -224,7 +224,7 @@ impl Store {
         }
         if noted.is_none() {
             // A full disk may delay the new label until the first record.
-            label.origin = migration::infer_origin(&disk, opening, &ledger)?;
+            label.origin = migration::infer_origin(opening, &ledger);
             log.relabel(label);
         }
         let reserve = Reserve::open(&disk, &log, &ledger)?;

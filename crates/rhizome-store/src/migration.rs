@@ -9,22 +9,21 @@
 //! Invariant: a migration is one rewrite of the log, which replaces each file atomically, and doing
 //! it twice changes nothing. So after a crash it is simply done again.
 
-use std::{fmt, io};
+use std::fmt;
 
-use rhizome_mesh::{Origin, SignedHeader, UnknownFormat};
+use rhizome_mesh::{Origin, UnknownFormat};
 
 use super::disk::Disk;
 use super::ledger::{Ledger, RECORDS_KEPT};
 use super::log::Log;
-use super::lookup::{Lookup, unreadable};
 use super::record::{Fact, Label};
-use super::{OpenError, Store, blocks};
+use super::{OpenError, Store};
 
 /// The blocks of this format and later ones can still be sent to other nodes.
 const BLOCKS_SENT_FROM: u32 = 5;
 
-/// The format of 0.3.0, the only release that confirmed blocks by each producer's jury.
-const JURIES: u32 = 6;
+/// Labels of this format and later ones state an origin.
+const EPOCHS_FROM: u32 = 7;
 
 /// What a node does with its data directory when it starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,38 +117,17 @@ impl fmt::Display for Opening {
 
 /// The origin that a label states. One label is enough, since a crash may have come between the two.
 pub(super) fn noted_origin(labels: &[Label]) -> Option<Origin> {
-    let origins = labels.iter().filter(|label| label.format > JURIES).map(|label| label.origin);
+    let origins =
+        labels.iter().filter(|label| label.format >= EPOCHS_FROM).map(|label| label.origin);
     // A directory may become this release's own, and never the other way round.
     origins.min_by_key(|&origin| origin != Origin::Own)
 }
 
 /// The origin of a directory whose labels state none.
-pub(super) fn infer_origin(
-    disk: &dyn Disk,
-    opening: Opening,
-    ledger: &Ledger,
-) -> io::Result<Origin> {
-    Ok(match opening {
-        Opening::Create if ledger.last_index() == 0 => Origin::Own,
-        Opening::Migrate { from: JURIES } if !has_block_of_0_2(disk, ledger)? => Origin::Juries,
-        // That includes a log that has lost both labels, and so may be of any release.
-        _ => Origin::Copies,
-    })
-}
-
-/// Whether 0.2.0 stored one of the blocks: its trailer has manifests, and no generators.
-fn has_block_of_0_2(disk: &dyn Disk, ledger: &Ledger) -> io::Result<bool> {
-    for header in ledger.heights().filter_map(|height| ledger.delivered(height)) {
-        let Ok(signed) = SignedHeader::parse(&header.signed) else { continue };
-        let (name, sources) =
-            (blocks::file_name(header.height), signed.fields().geometry.sources());
-        match Lookup::from(blocks::read_trailer(disk, &name, header)) {
-            Lookup::Found((_, parts)) if parts.len() == sources => return Ok(true),
-            Lookup::Found(_) | Lookup::Absent | Lookup::Damaged(_) => {}
-            Lookup::Unknown(error) => return Err(unreadable(&name, &error)),
-        }
-    }
-    Ok(false)
+pub(super) fn infer_origin(opening: Opening, ledger: &Ledger) -> Origin {
+    // A log that has lost both labels may be of any release.
+    let is_new = opening == Opening::Create && ledger.last_index() == 0;
+    if is_new { Origin::Own } else { Origin::BeforeEpochs }
 }
 
 /// The blocks of formats before [`BLOCKS_SENT_FROM`] have headers that no node takes any more. This retires them,

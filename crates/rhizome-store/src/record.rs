@@ -365,8 +365,7 @@ impl Label {
     pub fn encode(&self) -> Vec<u8> {
         let origin = match self.origin {
             Origin::Memory | Origin::Own => 0,
-            Origin::Juries => 1,
-            Origin::Copies => 2,
+            Origin::BeforeEpochs => 2,
         };
         let format = self.format.to_le_bytes();
         let slot =
@@ -383,8 +382,7 @@ impl Label {
             key: array::<32>(body)?.into(),
             origin: match body.try_get_u8().ok()? {
                 0 => Origin::Own,
-                1 => Origin::Juries,
-                _ => Origin::Copies,
+                _ => Origin::BeforeEpochs,
             },
             log_id: *body.first_chunk()?,
         })

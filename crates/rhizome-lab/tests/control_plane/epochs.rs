@@ -256,21 +256,10 @@ fn upgraded_without_the_holders() -> Net {
     net.run(2000);
     (0..5).for_each(|node| net.stop(node));
     for node in &mut net.nodes {
-        (node.disk.epoch, node.disk.origin) = (Default::default(), Origin::Juries);
+        (node.disk.epoch, node.disk.origin) = (Default::default(), Origin::BeforeEpochs);
     }
     (5..9).for_each(|node| net.start(node));
     net
-}
-
-/// Both producers and all witnesses are six of nine. Only the seventh makes a quorum of 0.3.0's jury.
-#[test]
-fn upgraded_witnesses_wait_for_the_old_jury_although_every_producer_is_up() {
-    let mut net = upgraded_without_the_holders();
-    (0..2).for_each(|node| net.start(node));
-    assert!(!net.run_until(20_000, |net| net.is_ready(5)));
-    net.start(2);
-    assert!(net.run_until(20_000, |net| net.is_ready(5)));
-    assert_eq!(net.get(5, 1), "200");
 }
 
 /// 0.3.0 confirmed a block on half of the public members, whatever their stakes.
@@ -279,7 +268,7 @@ fn upgraded_witnesses_copy_from_those_that_confirmed_blocks_before() {
     let mut net = upgraded_without_the_holders();
     assert!(!net.run_until(20_000, |net| net.is_ready(5)));
     (2..5).for_each(|node| net.start(node));
-    assert!(!net.run_until(20_000, |net| net.is_ready(5)), "both producers may still run 0.3.0");
+    assert!(!net.run_until(20_000, |net| net.is_ready(5)), "two members have not answered");
     net.start(1);
     assert!(net.run_until(20_000, |net| net.is_ready(5)));
     assert_eq!(net.get(5, 1), "200");

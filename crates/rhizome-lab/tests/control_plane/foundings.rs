@@ -1,6 +1,6 @@
 //! An epoch that has ended never serves again, and neither empty disks nor an upgraded minority begin one.
 
-use rhizome_mesh::{Genesis, Member, Origin, Positions, Roster, Schedule};
+use rhizome_mesh::{Genesis, Member, Origin, Roster, Schedule};
 
 use crate::custody::confirm_all;
 use crate::epochs::{cut_off, number, put, refounded, running, staked};
@@ -102,23 +102,6 @@ fn newcomers_refound_nothing_before_the_survivors_have_joined() {
     assert!((4..9).all(|node| net.undelivered(node, 1..=5) == 0));
 }
 
-/// Producer 0 may still run 0.3.0, with a roster in which it lists nodes 2 and 3.
-#[test]
-fn upgraded_witnesses_found_nothing_while_a_producer_could_confirm_blocks_without_them() {
-    let mut all = members(12, 2);
-    all[0].witnesses = (9..12).map(|node| identity(node).key()).collect();
-    all[1].witnesses = all[0].witnesses.clone();
-    let mut net = Net::new(12, roster(all, Schedule::Any).with_positions(Positions::Trusted));
-    net.nodes.iter_mut().for_each(|node| node.disk.origin = Origin::Juries);
-    for upgraded in [9..12, 4..9] {
-        upgraded.for_each(|node| net.start(node));
-        net.start(1);
-        assert!(!any_is_ready(&mut net, 4..12));
-    }
-    net.start(0);
-    assert!(all_get_ready(&mut net));
-}
-
 #[test]
 fn a_sole_founder_with_an_early_backup_confirms_nothing_beside_a_few_later_witnesses() {
     let mut net = running(13, staked(13, 0..1));
@@ -175,7 +158,7 @@ fn witnesses_that_were_rolled_back_with_empty_disks_do_not_pass_for_sound() {
     net.stop(0);
     for node in 1..3 {
         net.wipe(node);
-        net.nodes[node].disk.origin = Origin::Juries;
+        net.nodes[node].disk.origin = Origin::BeforeEpochs;
     }
     (1..4).for_each(|node| net.start(node));
     assert!(!any_is_ready(&mut net, 1..4));

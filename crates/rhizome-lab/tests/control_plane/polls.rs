@@ -667,7 +667,7 @@ fn a_majority_denies_no_block_that_only_three_disks_have() {
     assert_eq!(net.undelivered(2, [1]), 0);
     (0..3).for_each(|node| net.stop(node));
     for node in &mut net.nodes {
-        (node.disk.epoch, node.disk.origin) = (Default::default(), Origin::Copies);
+        (node.disk.epoch, node.disk.origin) = (Default::default(), Origin::BeforeEpochs);
     }
     (3..8).for_each(|node| net.start(node));
     net.run(30_000);

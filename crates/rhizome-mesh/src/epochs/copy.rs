@@ -15,14 +15,14 @@ use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::time::LISTEN_FOR;
-use rhizome_overlay::PublicKey;
+use rhizome_overlay::{PublicKey, WitnessSet};
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::{self, Spans};
 use rhizome_wire::wire::{Name, Names, NamesRequest, Phase, Post};
 
 use super::denials::Denials;
 use super::estate::{Estate, Owed};
-use super::sources::{Candidate, Legacy, Sources, Way};
+use super::sources::{Candidate, Sources, Way};
 use crate::limits::Limits;
 use crate::survey::{Sheet, Survey};
 use crate::table::Table;
@@ -42,7 +42,7 @@ const DOUBT_FOR: Duration = Duration::from_secs(45);
 
 pub(super) struct Copy {
     survey: Survey,
-    legacy: Option<Legacy>,
+    legacy: Option<WitnessSet>,
     began: Time,
     floors_at: Time,
     /// The members that were last asked.
@@ -86,7 +86,7 @@ pub(super) enum Conclusion {
 }
 
 impl Copy {
-    pub fn new(now: Time, stamp: u64, floor: Height, legacy: Option<Legacy>) -> Copy {
+    pub fn new(now: Time, stamp: u64, floor: Height, legacy: Option<WitnessSet>) -> Copy {
         let survey = Survey::new(stamp, floor.plus(1)..=Height::MAX);
         let (completed_at, estates, owed, possible_at) = Default::default();
         Copy {
@@ -108,9 +108,9 @@ impl Copy {
         }
     }
 
-    /// See [`Legacy::members`].
+    /// See [`Sources::legacy`].
     pub fn legacy_members(&self) -> impl Iterator<Item = PublicKey> {
-        self.legacy.iter().flat_map(Legacy::members)
+        self.legacy.iter().flat_map(WitnessSet::keys)
     }
 
     /// Asks these members for their names, and again if their posts have changed or their sheets are old.

@@ -50,7 +50,7 @@ use self::fetch::Fetch;
 use self::record::Record;
 pub use self::record::saved_epoch;
 use self::roll::Roll;
-use self::sources::{Candidate, Legacy, has_begun};
+use self::sources::{Candidate, has_begun};
 use self::wishes::Wishes;
 use crate::config::Config;
 use crate::event::{Origin, Recovered};
@@ -717,7 +717,7 @@ impl Epochs {
         let copy = self.copy.get_or_insert_with(|| {
             let has_legacy = *phase == Phase::Migrated && epoch.number == 0;
             let legacy =
-                has_legacy.then(|| Legacy::of(record.is_from_copies, roster, own.next_height()));
+                has_legacy.then(|| WitnessSet::of_equals(roster.public_members().map(|it| it.key)));
             Copy::new(now, stamp, floor, legacy)
         });
         let concluded = copy.conclude(now, &candidate, own.table);
@@ -813,7 +813,7 @@ impl Epochs {
             (Some(record), _) => record.phase,
             // The chain has had epochs, so the earlier release may have begun this disk only after a roll-back.
             (None, _) if self.line.is_some_and(|line| !line.open) => Phase::Empty,
-            (None, Origin::Juries | Origin::Copies) => Phase::Migrated,
+            (None, Origin::BeforeEpochs) => Phase::Migrated,
             (None, Origin::Own | Origin::Memory) => Phase::Empty,
         }
     }
@@ -821,8 +821,6 @@ impl Epochs {
     fn move_to(&mut self, now: Time, epoch: Epoch) {
         self.may_be_restored &= self.is_under_way(&epoch);
         let phase = if self.phase() == Phase::InOffice { Phase::Between } else { self.phase() };
-        let is_from_copies = (self.record.as_ref())
-            .map_or(self.origin == Origin::Copies, |record| record.is_from_copies);
         let (limits, unfetched) = (self.limits().clone(), self.unfetched().to_vec());
         self.save(
             now,
@@ -830,7 +828,6 @@ impl Epochs {
                 epoch,
                 phase,
                 is_established: false,
-                is_from_copies,
                 limits,
                 denials: Default::default(),
                 unfetched,

@@ -26,8 +26,6 @@ pub(super) struct Record {
     pub phase: Phase,
     /// The node has seen the epoch's witnesses in office.
     pub is_established: bool,
-    /// The disk's origin was [`Origin::Copies`](crate::Origin::Copies). The host forgets that once it has a record.
-    pub is_from_copies: bool,
     pub limits: Limits,
     pub denials: SavedDenials,
     /// The blocks that release 0.4.0 took office without. They are sought after the start, and never written back.
@@ -45,7 +43,7 @@ impl Record {
         let mut out = vec![
             LAYOUT,
             phase.expect("no other phase is stored") as u8,
-            u8::from(self.is_established) | u8::from(self.is_from_copies) << 1,
+            u8::from(self.is_established),
         ];
         out.extend(self.epoch.to_vec());
         out.put_u8(self.denials.len() as u8);
@@ -68,7 +66,8 @@ impl Record {
         let layout = rest.try_get_u8().ok().filter(|layout| (1..=LAYOUT).contains(layout))?;
         let phase = *PHASES.get(usize::from(rest.try_get_u8().ok()?))?;
         let (flags, epoch) = (rest.try_get_u8().ok()?, Epoch::parse(rest)?);
-        let (is_established, is_from_copies) = (flags & 1 != 0, flags & 2 != 0);
+        // Earlier releases have set other flags.
+        let is_established = flags & 1 != 0;
         let denied = if layout < 4 { 0 } else { rest.try_get_u8().ok()? };
         let denial = |_| Some((take_name(rest)?, rest.try_get_u64().ok()?));
         let denials = (0..denied).map(denial).collect::<Option<_>>()?;
@@ -83,7 +82,7 @@ impl Record {
             }
         }
         limits.closed.extend(std::iter::from_fn(|| take_span(rest)));
-        Some(Record { epoch, phase, is_established, is_from_copies, limits, denials, unfetched })
+        Some(Record { epoch, phase, is_established, limits, denials, unfetched })
     }
 }
 

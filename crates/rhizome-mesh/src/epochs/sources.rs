@@ -5,57 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use rhizome_overlay::{PublicKey, Roster, Standing, Votes, WitnessSet};
-use rhizome_wire::names::Height;
+use rhizome_overlay::{PublicKey, Votes, WitnessSet};
 use rhizome_wire::wire::{Phase, Post};
 
 use super::epoch::Epoch;
 use super::record::SavedDenials;
 use crate::limits::Limits;
 use crate::survey::Sheet;
-
-/// The members on whose word an earlier release confirmed blocks. Its rosters are unknown, and may have listed any
-/// of them, so the producers themselves must have stopped running it.
-pub(super) struct Legacy {
-    /// A quorum of each of these must answer.
-    juries: Vec<WitnessSet>,
-    /// All of these must, unless all but one of the `public` members have.
-    producers: Option<Vec<PublicKey>>,
-    public: WitnessSet,
-}
-
-impl Legacy {
-    /// A release that `counted_copies` confirmed a block that any three disks had.
-    pub fn of(counted_copies: bool, roster: &Roster, height: Height) -> Legacy {
-        let public = WitnessSet::of_equals(roster.public_members().map(|member| member.key));
-        if counted_copies {
-            return Legacy { juries: Vec::new(), producers: None, public };
-        }
-        let producers = roster.producers().iter().map(|&id| roster.member(id));
-        let producers = producers.filter(|producer| *producer.term().end() >= height.0);
-        let (reachable, hidden): (Vec<_>, Vec<_>) =
-            producers.partition(|producer| roster.standing_of(&producer.key) == Standing::Public);
-        let terms = hidden.iter().map(|producer| height.0.max(*producer.term().start()));
-        let mut juries = Vec::from_iter(terms.chain([height.0]).map(|at| roster.jury_of_0_3(at)));
-        juries.push(roster.drawn_jury_of_0_3());
-        juries.dedup();
-        let producers = Some(reachable.iter().map(|producer| producer.key).collect());
-        Legacy { juries, producers, public }
-    }
-
-    /// The members whose names are wanted, whatever epoch they are in. Some come twice.
-    pub fn members(&self) -> impl Iterator<Item = PublicKey> {
-        let public = self.public.keys().filter(|_| self.producers.is_none());
-        let jurors = self.juries.iter().flat_map(WitnessSet::keys);
-        jurors.chain(self.producers.iter().flatten().copied()).chain(public)
-    }
-
-    fn is_enough(&self, votes: Votes<'_>) -> bool {
-        self.juries.iter().all(|jury| jury.is_quorum(votes))
-            && (self.producers.as_ref().is_some_and(|producers| producers.iter().all(votes))
-                || self.public.weight(|key| !votes(key)) <= 1)
-    }
-}
 
 /// A witness that has moved to an epoch and is not in office.
 pub(super) struct Candidate<'a> {
@@ -96,7 +52,8 @@ pub(super) enum Way {
 pub(super) struct Sources<'a> {
     pub candidate: &'a Candidate<'a>,
     pub way: Way,
-    pub legacy: Option<&'a Legacy>,
+    /// All public members, if the disk is from before epochs. Any few of them may have confirmed a block, so all but one must answer.
+    pub legacy: Option<&'a WitnessSet>,
     pub sheets: &'a BTreeMap<PublicKey, &'a Sheet>,
 }
 
@@ -121,9 +78,10 @@ impl Sources<'_> {
             Way::Handover => {
                 predecessors.is_quorum(&names)
                     && self.has_no_loss(predecessors, votes, epoch.is_founding())
-                    && self
-                        .legacy
-                        .is_none_or(|legacy| legacy.is_enough(&self.those(votes, |_| true)))
+                    && self.legacy.is_none_or(|public| {
+                        let has_answered = self.those(votes, |_| true);
+                        public.weight(|key| !has_answered(key)) <= 1
+                    })
             }
             Way::Late => witnesses.is_third(self.those(votes, |post| {
                 post.epoch == epoch.digest() && post.has_taken_office()

@@ -36,19 +36,6 @@ impl Roster {
         self.candidates(height).len() > WitnessSet::SEATS
     }
 
-    /// The members of whom 0.3.0 had half store a block around this height, whatever their stakes and terms.
-    pub fn jury_of_0_3(&self, height: u64) -> WitnessSet {
-        self.common_witnesses(height)
-            .map_or_else(|| self.drawn_jury_of_0_3(), WitnessSet::of_equals)
-    }
-
-    /// The same if no producer listed witnesses.
-    pub fn drawn_jury_of_0_3(&self) -> WitnessSet {
-        let mut public = Vec::from_iter(self.public_members());
-        public.sort_by_cached_key(|member| lot(&self.network_id(), member));
-        WitnessSet::of_equals(public.iter().take(WitnessSet::SEATS + 1).map(|member| member.key))
-    }
-
     /// Whether the members can form an epoch. They cannot if some are hidden and under two are public, since
     /// then no set of witnesses could all reach each other. Under [`Finality::Host`] they do not.
     pub fn has_epochs(&self) -> bool {

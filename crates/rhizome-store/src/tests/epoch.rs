@@ -121,10 +121,8 @@ fn no_epoch_is_saved_while_the_release_before_could_take_the_directory_back() {
 
 #[test]
 fn the_origin_outlasts_a_migration_that_is_cut_short_anywhere() {
-    use Origin::{Copies, Juries, Own};
-    for (format, origin) in
-        [(1, Copies), (4, Copies), (5, Copies), (6, Juries), (7, Own), (8, Own), (9, Own)]
-    {
+    use Origin::{BeforeEpochs as Old, Own};
+    for (format, origin) in [(1, Old), (4, Old), (5, Old), (6, Old), (7, Own), (8, Own), (9, Own)] {
         for (operations, seed) in (0..).flat_map(|count| (0..4).map(move |seed| (count, seed))) {
             let disk = FakeDisk::default();
             TestBlock::at(1).deliver(&open_as(format, &disk).unwrap().0).unwrap();
@@ -170,7 +168,7 @@ fn a_migrated_directory_that_loses_its_epoch_does_not_count_as_migrated_again() 
         disk.heal();
         // A node acts on an epoch once it is saved, or once a start has found it.
         if !is_saved && epoch(&disk).is_empty() {
-            assert_eq!(try_open(&disk).unwrap().1.origin, Origin::Juries);
+            assert_eq!(try_open(&disk).unwrap().1.origin, Origin::BeforeEpochs);
             continue;
         }
         lose(&disk);
@@ -201,6 +199,6 @@ fn a_log_that_has_lost_both_labels_may_be_of_any_release() {
     assert_eq!(try_open(&disk).unwrap().1.origin, Origin::Own);
     [LOG, MIRROR].into_iter().for_each(|name| disk.tamper(name, |bytes| bytes[0] ^= 1));
     for _ in 0..2 {
-        assert_eq!(try_open(&disk).unwrap().1.origin, Origin::Copies);
+        assert_eq!(try_open(&disk).unwrap().1.origin, Origin::BeforeEpochs);
     }
 }

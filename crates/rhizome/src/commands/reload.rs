@@ -3,9 +3,7 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use anyhow::ensure;
 use rhizome_node::{ChangeKind, Edit, Reloaded, Standing};
-use serde::Deserialize;
 
 use super::status::named;
 use crate::client::Client;
@@ -34,28 +32,11 @@ pub struct Args {
 }
 
 pub fn run(Args { client, disown, replace, dry_run }: Args) -> anyhow::Result<ExitCode> {
-    if dry_run {
-        check_knows_dry_runs(&client)?;
-    }
     let options = [(disown, "disown=true"), (replace, "replace=true"), (dry_run, "dry_run=true")];
     let query = Vec::from_iter(options.iter().filter(|(is_on, _)| *is_on).map(|(_, text)| *text));
     let path = format!("/v1/roster/reload?{}", query.join("&"));
     print(&mut stdout(), &client.post(&path)?)?;
     Ok(ExitCode::SUCCESS)
-}
-
-/// Before 0.4.0 a node ignores the option, and reloads.
-fn check_knows_dry_runs(client: &Client) -> anyhow::Result<()> {
-    #[derive(Deserialize)]
-    struct Status {
-        version: String,
-    }
-    let Status { version } = client.get("/v1/status")?;
-    ensure!(
-        version.split('.').map_while(|number| number.parse::<u64>().ok()).ge([0, 4]),
-        "the node runs {version}, which has no dry run; use `rhizome config check`, or restart the node on this release"
-    );
-    Ok(())
 }
 
 fn print(out: &mut impl Write, reloaded: &Reloaded) -> io::Result<()> {

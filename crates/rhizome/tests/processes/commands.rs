@@ -520,13 +520,3 @@ fn a_restarted_producer_that_needs_no_majority_publishes_without_a_height() {
     });
     assert!(said.stdout.starts_with(b"{\"height\":2,"), "{said:?}");
 }
-
-#[test]
-fn a_dry_run_is_not_sent_to_a_node_that_would_reload() {
-    let address = addresses(1).next().unwrap();
-    let heard =
-        listen(address, |_, _| page("200 OK", "application/json", r#"{"version": "0.3.0"}"#));
-    let mut reload = rhizome(["reload", "--dry-run", "--api", &address.to_string()]);
-    assert_refused(&mut reload, "has no dry run");
-    assert!(!heard.has("POST"));
-}

@@ -56,6 +56,6 @@ mod starts;
 mod streaming;
 mod succession;
 mod token;
-mod upgrade_to_epochs;
+mod upgrade_at_once;
 mod upgrades;
 mod view;

@@ -199,14 +199,13 @@ impl Story {
     /// Gives all nodes the disks of an earlier release. Two blocks are on just enough of them for that release's 201,
     /// and on as few of the first witnesses as can be.
     pub fn inherit_disks(&mut self) {
-        let (origin, others) = match self.cast.kind {
+        let others = match self.cast.kind {
             // Of 7 witnesses or 8, that release needed 5 or 6 to confirm.
-            Kind::FromJuries => {
-                (Origin::Juries, 5 + usize::from(self.cast.hidden_producer.is_some()))
-            }
-            _ => (Origin::Copies, 2),
+            Kind::FromJuries => 5 + usize::from(self.cast.hidden_producer.is_some()),
+            _ => 2,
         };
-        let mut disks = vec![Disk { origin, ..Disk::default() }; self.cast.keys.len()];
+        let mut disks =
+            vec![Disk { origin: Origin::BeforeEpochs, ..Disk::default() }; self.cast.keys.len()];
         for height in 1..=2 {
             let mut producers = self.producers.iter().copied();
             let producer =

@@ -18,10 +18,10 @@ use crate::network::{Network, Node, PATIENCE, block, eventually};
 /// "Ready" rests on a read that may be 5 s old. The rest is for the poll's round trip.
 const READY_LAGS: Duration = Duration::from_secs(7);
 
-// This variable names the binary of 0.3.0. It is unset because a checkout has none, and then this build plays both
+// This variable names the binary of 0.5.0. It is unset because a checkout has none, and then this build plays both
 // parts. Set it before a release. There is no gain to measure. See journal/upgrades.md.
 fn previous(node: &Node) -> Option<Command> {
-    let mut command = Command::new(env::var_os("RHIZOME_PREVIOUS")?);
+    let mut command = Command::new(env::var_os("RHIZOME_UNLINKED")?);
     command.args(["run", "--config"]).arg(&node.files.config);
     Some(command)
 }
@@ -145,7 +145,7 @@ fn no_answer_is_wrong_while_the_producer_is_upgraded_last() {
     upgrade_under_load([6, 5, 4, 3, 2, 1, 0]);
 }
 
-/// Release 0.3.0 confirms a block that five of eight members hold. One of those is the producer, which then loses its disk.
+/// Five of eight members hold a block. One of those is the producer, which then loses its disk.
 #[test]
 fn a_block_that_only_half_hold_is_neither_denied_nor_replaced() {
     let mut network = Network::laid_out(8, |layout| {
@@ -157,12 +157,11 @@ fn a_block_that_only_half_hold_is_neither_denied_nor_replaced() {
     let file = network.dir.path().join("roster.toml");
     fs::write(&file, fs::read_to_string(&file).unwrap().replacen("producer = true\n", &listed, 1))
         .unwrap();
-    start_old(&mut network);
+    network = network.start();
     network.spread([1]);
     network.nodes[5..].iter_mut().for_each(Node::kill);
-    // This build confirms nothing with so few, and must keep the block all the same.
-    let status = network.nodes[0].put(2, &block(2)).status;
-    assert_eq!(status, if previous(&network.nodes[0]).is_some() { 201 } else { 503 });
+    // So few confirm nothing, and must keep the block all the same.
+    assert_eq!(network.nodes[0].put(2, &block(2)).status, 503);
     network.nodes[..5].iter().for_each(|node| node.await_blocks([2]));
     network.nodes[..5].iter_mut().for_each(Node::kill);
     fs::remove_dir_all(&network.nodes[0].files.data_dir).unwrap();
