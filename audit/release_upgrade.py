@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""Upgrades three real networks of 0.3.0 or 0.4.0 by the changelog's steps, and checks that they lose nothing.
+"""Upgrades three real networks of 0.5.0 by the changelog's steps, and checks that they lose nothing.
 
     release_upgrade.py OLD_BINARY NEW_BINARY
 
 Each has six public members, a hidden producer behind two sentries, a follower and a polluter that is cut off.
 The hidden producer signs alone, or shares every height with one that it trusts, or takes turns with two others.
+One of those has a remote signer.
 It needs no root, and takes the old release's Python client from git's history.
 """
 
@@ -24,8 +25,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-RELEASE_COMMITS = {"0.3.0": "9de79311", "0.4.0": "77238ca7"}
+OLD_COMMIT = "a8bd9de4"
 HIDDEN, SENTRIES, VICTIM, EMPTIED, POLLUTER, FOLLOWER = 0, (3, 4), 5, 6, 7, 8
+WITH_SIGNER = 2
 HONEST = [0, 1, 2, 3, 4, 5, 6, 8]
 SIZES = [300_000, 1, 8 << 20, 5_000, 1 << 20]
 PATIENCE_SECONDS = 90
@@ -64,7 +66,11 @@ class Network:
             address = self.address(node)
             files = 'key = "node.key"\nroster = "../roster.toml"\ndata_dir = "data"\n'
             self.config(node).write_text(f'{files}listen = "{address}"\napi = "{address}"\n')
+            if node == WITH_SIGNER and node < producers:
+                entries[-1] += run(old, "keygen", "--signer", "--out", self.home(node) / "signer.key")
+                prepend(self.config(node), f'signer = "unix:{folder}/socket"')
         self.roster.write_text("\n".join(entries[:-1]))
+        run(old, "signer", "--roster", self.roster, "--record", folder / "record", "--init", 0)
         for pair in [(HIDDEN, SENTRIES[0]), (HIDDEN, SENTRIES[1]), (FOLLOWER, 1), (FOLLOWER, 2)]:
             for node, peer in (pair, pair[::-1]):
                 flags = [] if peer in (HIDDEN, FOLLOWER) else ["--address", self.address(peer)]
@@ -89,6 +95,10 @@ class Network:
 
     def start(self, binary: Path, nodes: Iterable[int]) -> None:
         for node in nodes:
+            if node == WITH_SIGNER and node < self.producers:
+                self.stop({"signer"} & self.processes.keys())
+                files = ["--roster", self.roster, "--record", self.folder / "record", "--key", self.home(node) / "signer.key"]
+                self.spawn("signer", binary, "signer", *files, "--listen", f"unix:{self.folder}/socket")
             self.spawn(node, binary, "run", "--config", self.config(node))
 
     def stop(self, names: Iterable[int | str], by: int = signal.SIGTERM) -> None:
@@ -190,15 +200,23 @@ def make_history(network: Network, old: Path) -> None:
 
 
 def add_genesis(network: Network, binary: Path) -> None:
-    """Does nothing if the roster has the line already, or the release has none."""
     statuses = "".join(run(binary, "status", "--config", network.config(node)) for node in HONEST)
-    if lines := set(re.findall(r"^genesis = .*", statuses, re.MULTILINE)):
-        (genesis,) = lines
-        if network.roster.read_text().startswith(genesis):
-            return
-        prepend(network.roster, genesis)
-        for node in HONEST:
-            run(binary, "reload", "--config", network.config(node))
+    (genesis,) = set(re.findall(r"^genesis = .*", statuses, re.MULTILINE))
+    prepend(network.roster, genesis)
+    for node in HONEST:
+        run(binary, "reload", "--config", network.config(node))
+
+
+def widen_the_pieces(network: Network, new: Path) -> None:
+    roster = network.roster.read_text()
+    for node, line in enumerate(re.findall(r"^generators = .*", roster, re.MULTILINE)):
+        entry = run(new, "keygen", "--existing", network.home(node) / "node.key", "--producer")
+        (wider,) = re.findall(r"^generators = .*", entry, re.MULTILINE)
+        assert len(wider) > len(line)
+        roster = roster.replace(line, wider)
+    network.roster.write_text(roster)
+    for node in reversed(HONEST):
+        run(new, "reload", "--config", network.config(node))
 
 
 def follow_the_steps(network: Network, new: Path) -> None:
@@ -213,8 +231,6 @@ def follow_the_steps(network: Network, new: Path) -> None:
         assert set(midway) <= {0, 200, 503}, f"the last block is denied midway: {midway}"
     for node in HONEST:
         assert network.final(node, "/readyz")[0] == 200
-    add_genesis(network, new)
-    assert network.roster.read_text().startswith("genesis = "), "no node has printed the line"
 
 
 def play(network: Network, old: Path, new: Path, client: Path) -> None:
@@ -233,7 +249,9 @@ def play(network: Network, old: Path, new: Path, client: Path) -> None:
     network.signs_no_height_again()
     for height, block in network.blocks.items():
         assert network.put(height, block) == 200, f"block {height} is no longer confirmed"
-    network.publish(6)
+    network.publish(3)
+    widen_the_pieces(network, new)
+    network.publish(3)
     for node in HONEST:
         network.has_every_block(node)
         assert network.cut_offs(node) == cut_offs[node], f"node {node} has other cut-offs"
@@ -292,8 +310,7 @@ def main() -> None:
     old, new = (Path(path).resolve() for path in sys.argv[1:])
     work = Path(tempfile.mkdtemp(prefix="rhizome-upgrade-"))
     print(f"A failure leaves its logs in {work}", flush=True)
-    commit = RELEASE_COMMITS[run(old, "--version").split()[1]]
-    run("git", "-C", Path(__file__).resolve().parents[1], "archive", "-o", work / "old.tar", commit, "examples")
+    run("git", "-C", Path(__file__).resolve().parents[1], "archive", "-o", work / "old.tar", OLD_COMMIT, "examples")
     run("tar", "-xf", work / "old.tar", "-C", work)
     with ThreadPoolExecutor() as pool:
         for outcome in [pool.submit(upgrade, work, old, new, producers) for producers in SCHEDULES]:
