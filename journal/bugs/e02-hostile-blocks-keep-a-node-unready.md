@@ -16,4 +16,6 @@ That holds for neighbours' offers. The polls excuse only a block that has failed
 
 **Still open.** The moments of 0.1 s. The node then does lack a block that most neighbours hold, and hiding that would let it say ready just after a heal.
 `a_hostile_block_that_is_slow_to_come_leaves_a_node_ready` in the same file is expected to fail. It plays seeds until one shows a node "catching up", as 6 of 96 do.
+In the two runs that were traced, the node had taken the `framer`'s other manifest for a generation. It refused the pieces of each neighbour in turn, and penalised them. An attempt ends only after 4 s of standstill, when the block is no longer live, and the next took 0.3 s at most.
+We tried ending it after 1 s if pieces are refused and no generation is complete. The test still failed, on a block with one manifest of each set. Ending it whatever is complete would let one hostile neighbour waste an honest block's progress after any second of standstill, so neither was kept.
 On 3 more of those seeds a node was unready with no fault because too few peers had shown that it lacks no block. Those runs have not been read.
