@@ -43,6 +43,15 @@ Seed 221,055 stalled after the compact format had reshuffled the histories. One 
 An empty member needed that vote, and an inquiry began only at a height with a header, so it was never ready while the chain stood still. Followers already asked their pins about such heights.
 Now a member that is out of date inquires about a needed height that no neighbour has offered for 10 s (`unheard.rs`). Offering refused blocks would be quicker, but a judge refuses a block so that its node does not spread it.
 
+## A tenth cause
+
+In seed 221,542 a producer said `busy` for ever. It guarded one old block that no witness answered for, its window was full, and it had restarted.
+Silence counts against a block only while the witnesses answer for a later one, and the new process knew of none: its log showed the others as confirmed, so it never asked for their receipts, and it could sign no new one.
+A process now begins with the newest confirmed block of its log that the roster admits, and probes with that. It then sets the old block aside after a minute, as it would have without the restart.
+
+The seed's block had lost its file before its delivery. A real node finds that out by reading the file again, which the histories' model of the reader does not do, so a real node would not have stalled in this very history.
+The model was left as it is, since it helps the node less. `so_it_does_if_the_producer_restarts_meanwhile` in `control_plane/unconfirmed.rs` loses no file, and stalled without the cure. It is what an operator does who restarts a producer because it is `busy`.
+
 ## Histories with a fast chain
 
 The wide histories seldom outran a window with the tail on, and demanded nothing of it. `Plot::fast` adds rushes of 200 blocks a second, while the nodes that a quorum can spare are away. No node may then prune a young block, and all must deliver those in the end.

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rhizome_mesh::{
-    BlockName, Conflicts, CutOff, Height, Origin, PublicKey, Rates, Recovered, SignedHeader, Span,
+    BlockName, Conflicts, CutOff, Height, Origin, PublicKey, Rates, Recovered, Roster,
+    SignedHeader, Span,
 };
 use tracing::error;
 
@@ -542,6 +543,15 @@ impl Ledger {
     /// Whether this producer has seen a block of the window confirmed.
     pub fn is_confirmed(&self, name: BlockName) -> bool {
         self.confirmed.contains_key(&name)
+    }
+
+    /// The highest of those blocks that a roster admits.
+    pub fn newest_confirmed(&self, roster: &Roster) -> Option<BlockName> {
+        let is_owned = |&name: &BlockName| {
+            let header = self.find(name).or(self.signed(name.height.0));
+            header.is_some_and(|header| !header.is_disowned_by(roster))
+        };
+        self.confirmed.keys().rev().copied().find(is_owned)
     }
 
     /// This block, in whichever way it was delivered.

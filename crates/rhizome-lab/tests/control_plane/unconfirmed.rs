@@ -202,6 +202,26 @@ fn a_block_that_the_witnesses_pass_over_in_silence_holds_its_producer_back_for_a
     assert_eq!(offer(&mut net, 21 + RETAIN..60), None);
 }
 
+/// The log shows that all later blocks are confirmed, so the new process has no other block to ask about.
+#[test]
+fn so_it_does_if_the_producer_restarts_meanwhile() {
+    let mut net = Net::new(7, roster(members(7, 1), Schedule::Any));
+    for node in &mut net.nodes {
+        (node.config.retain_blocks, node.store) = (RETAIN as usize, Some(Default::default()));
+    }
+    net.start_all();
+    let passes = |frame: &Frame<'_>| !matches!(frame, Frame::Piece(head, _) if head.height.0 == 21);
+    net.nodes[0].filter = Some(Box::new(passes));
+    assert_eq!(offer(&mut net, 1..100), Some(21 + RETAIN));
+    assert_eq!(net.unconfirmed(0), 1);
+    net.start(0);
+    net.run(45_000);
+    assert_eq!(offer(&mut net, [21 + RETAIN]), Some(21 + RETAIN), "it prunes block 21");
+    assert!(net.run_until(20_000, |net| net.unconfirmed(0) == 0), "the producer stays busy");
+    assert_eq!(offer(&mut net, 21 + RETAIN..60), None);
+    assert!(net.nodes[0].disk.set_aside.keys().any(|name| name.height == Height(21)));
+}
+
 /// Two of seven are down, and a third declines these heights. The producer fills its window.
 fn with_a_decliner_and_two_down(declined: impl IntoIterator<Item = u64>) -> Net {
     let mut net = running(1, Schedule::Any);

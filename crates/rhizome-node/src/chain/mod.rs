@@ -107,7 +107,8 @@ impl Confirmer {
         let witnesses = Witnesses::unknown(config);
         let drawn = u128::from_be_bytes(nonce);
         let [receipts, unattended] = [drawn, drawn >> 64].map(|seed| Receipts::new(seed as u64));
-        let (unconfirmed, ended, confirmed, cleared_at) = Default::default();
+        let unconfirmed = Unconfirmed::after(ledger.newest_confirmed(&config.roster));
+        let (ended, confirmed, cleared_at) = Default::default();
         Confirmer {
             witnesses,
             recall,

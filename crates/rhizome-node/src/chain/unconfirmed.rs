@@ -78,7 +78,7 @@ pub(super) struct Unconfirmed {
     abandoned: BTreeMap<BlockName, (Time, bool)>,
     review_at: Time,
     in_touch_at: Option<Time>,
-    /// The highest block that was confirmed since the start.
+    /// The highest block that is known to be confirmed.
     newest: Option<BlockName>,
     /// When any block was last confirmed.
     confirmed_at: Time,
@@ -91,6 +91,12 @@ pub(super) struct Unconfirmed {
 }
 
 impl Unconfirmed {
+    /// Begins with the `newest` block that an earlier process saw confirmed. A producer whose window is full may sign no
+    /// other, so only that one can show who passes an older block over.
+    pub fn after(newest: Option<BlockName>) -> Unconfirmed {
+        Unconfirmed { newest, ..Unconfirmed::default() }
+    }
+
     /// How many of the guarded blocks this node has signed.
     pub fn own_len(&self) -> usize {
         self.blocks.values().filter(|block| block.is_own).count()
