@@ -1,6 +1,6 @@
 # Lines that pass keepalives and fail blocks
 
-**With `preview.slack`, a member behind a filter has its blocks on time by its second line, reordering by 60 ms costs 1.21 times the blocks for 2.19, and a relay carries 66 MB/s after a busy start for 22.**
+**A member behind a filter has its blocks on time by its second line, reordering by 60 ms costs 1.21 times the blocks for 2.19, and a relay carries 66 MB/s after a busy start for 22.**
 Those are real processes on four shared cores. With the switch off, three simulated scenarios gave the same hashes as before.
 
 ## A filter
@@ -43,7 +43,7 @@ We guessed that the downlink's ceiling sticks in the same way. It does not, sinc
 ## Trains under jitter
 
 A train now lasts four times the jitter that would hide its queue, up to 50 ms. Among 14 simulated nodes on 1,000 Mbit/s with 8 ms of jitter, searches on two seeds ended at 996 to 1,175 Mbit/s, where they ended at 1,065 to 2,400.
-That leaves no work for [the brake](bugs/jitter-hides-the-fastest-train.md), so delete `brake.rs` when the switch goes on. A first start under jitter sends more padding.
+That leaves no work for [the brake](bugs/jitter-hides-the-fastest-train.md), which is deleted. A first start under jitter sends more padding.
 
 ## Policers on single flows
 

@@ -1,6 +1,6 @@
 # Old blocks get the slack
 
-**With `preview.slack`, a node neither sends nor requests an old block while a live one can still be on time. Old blocks keep a quarter of the time.** After a simulated heal on crowded machines, the p99 of live blocks fell from 2.40 to 1.35 s, and catching up took 25 s for 19.
+**A node neither sends nor requests an old block while a live one can still be on time. Old blocks keep a quarter of the time.** After a simulated heal on crowded machines, the p99 of live blocks fell from 2.40 to 1.35 s, and catching up took 25 s for 19.
 
 ## The problem
 
@@ -13,12 +13,12 @@ Among 2,965 real nodes, untouched nodes went from 1,370 to 2,010 ms when a sixth
 |---|---|
 | A block is *passing* while it is under 1.5 s old, and is undecoded here or lacking at over a quarter of the peers. A light one counts only after 750 ms, or a fast chain would leave no slack. | The multicast's `transfer/passing.rs` |
 | Meanwhile old blocks are neither sent nor requested, for at most 3 s at a stretch and three quarters of the time. | Its `slack.rs` |
-| A sender's window holds two least round trips and 120 ms at its measured rate. | The mesh's `turns/in_slack.rs` |
+| A sender's window holds two least round trips and 120 ms at its measured rate. | The mesh's `turns/` |
 | After a block has taken over 1 s, pulls stop 300 ms before the next. | The same |
 | A block that is sought by hash has a deadline. Its holders do not keep it back, and its windows begin wide. | Both |
 | A late block that lacks more than its tail gives way to a newer or a sought one, unless the node is [slow](slow-machines.md). Only a node's own search makes its missed block urgent. | `turns/mod.rs` |
 
-None of it asks whether the node is starved. When the switch goes on, `turns/by_starvation.rs` and `CATCH_UP_HEADROOM` go, and `Turn` loses `ends_wait` and `expiring_go_on`.
+None of it asks whether the node is starved. These rules were built behind a switch, `slack`, which has since been turned on and deleted with the older rules.
 With the switch off, two scenarios with starved nodes that return gave the same hashes as before.
 
 ## Results

@@ -1,6 +1,6 @@
 # Slow machines relay less, and finish one block at a time
 
-**With `preview.slack`, a node prices its load by how much longer than its fellows it waits for a core. A very slow one becomes a leaf, and takes one block after another.**
+**A node prices its load by how much longer than its fellows it waits for a core. A very slow one becomes a leaf, and takes one block after another.**
 On 24 real machines, of which two had a hog, the p99 was 1,392 and 1,383 ms with the switch, and 1,486 without. A dead parent is no longer excused as a slow one, and a producer's backlog waits for crowded relays.
 
 ## The problem

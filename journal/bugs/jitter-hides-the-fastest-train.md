@@ -8,11 +8,11 @@
 The producer remembered the rate. Three waiting blocks then left in one burst, which filled the queue of 25 ms before any feedback could cut the rate.
 0.5.0 finds the same wrong rate on that seed. It passes because its slower burst makes only 7 ms of queue.
 
-**Fix.** While jitter could hide more queue than such a train lasts, a rate of 1,200 to 2,400 Mbit/s is in doubt. A burst uses it until the slowest line that could have passed the train would have a queue of 20 ms, and goes on at that line's rate.
-Blocks that meet no congestion raise that rate. See `crates/rhizome-congestion/src/brake.rs`.
+**Fix.** [Trains outlast the jitter](../filters-reordering-and-full-uplinks.md#trains-under-jitter), and find the true rate.
 
-**Test.** Those in `brake.rs`, and `the_first_wide_mixes_and_those_that_once_failed_break_no_promise`, unchanged. Simulated, on that seed the uplink drops 0 bytes in place of 1.35 MB, its longest queue is 19 ms, and it is sent 8.7 MB in place of 10.6.
+**The first fix** was a brake, which that replaced. While jitter could hide more queue than such a train lasts, a rate of 1,200 to 2,400 Mbit/s is in doubt. A burst uses it until the slowest line that could have passed the train would have a queue of 20 ms, and goes on at that line's rate.
+Blocks that meet no congestion raise that rate.
 
-**Cost.** On a line that does carry 2,400 Mbit/s, with over about 2 ms of jitter, the first bursts of over about 4 MB end more slowly. That was not measured.
+**Test.** `the_first_wide_mixes_and_those_that_once_failed_break_no_promise`, unchanged. Simulated with the brake, on that seed the uplink drops 0 bytes in place of 1.35 MB, its longest queue is 19 ms, and it is sent 8.7 MB in place of 10.6.
 
-**What is left.** The rate itself stays too high until blocks cut it. With `preview.slack`, [longer trains](../filters-reordering-and-full-uplinks.md#trains-under-jitter) find the true one.
+**Cost.** See that entry.

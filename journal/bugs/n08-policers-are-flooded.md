@@ -28,4 +28,4 @@ partial bursts the median delivery went from 562 to between 795 and 918 ms, and 
 Since [shares](../shares.md), a light load with drops cuts to the best throughput of the last 3 s, and an undo needs a cut that reached it. The worst policer with a large bucket drops 14 to 15 %,
 on two simulated seeds. That still breaks `polite`: the bucket passes each step upwards for a while.
 
-With `preview.slack`, [a policer on one flow](../filters-reordering-and-full-uplinks.md#policers-on-single-flows) of a clean network is found, and drops under a tenth.
+[A policer on one flow](../filters-reordering-and-full-uplinks.md#policers-on-single-flows) of a clean network is found, and drops under a tenth.

@@ -192,8 +192,6 @@ pub(super) struct DownlinkControl {
     peak_fades_at: Time,
     /// When the [policers'](Policer) spell began.
     spell_at: Time,
-    /// See [`Congestion::with_slack`](super::Congestion::with_slack).
-    pub has_slack: bool,
     last_received: Time,
 }
 
@@ -346,7 +344,7 @@ impl DownlinkControl {
             if host.is_idle {
                 link.charged = link.excess;
                 // A narrow path is still sending when the others have finished, and its drops are not random.
-                if !self.has_slack || now - link.policer.piece_at >= IDLE_AFTER {
+                if now - link.policer.piece_at >= IDLE_AFTER {
                     self.baselines.record_idle(slot, new.packets, new.lost, inward.queue);
                 }
                 // A path has room at the end of a block only because other links have finished.
@@ -364,7 +362,7 @@ impl DownlinkControl {
                 link.at_path_start = link.totals;
             }
         }
-        if self.has_slack && (host.is_idle || now - self.spell_at >= LONGEST_SPELL) {
+        if host.is_idle || now - self.spell_at >= LONGEST_SPELL {
             self.end_spell(now);
         }
         let effect = self.judge_downlink(now, stats, host);

@@ -26,7 +26,6 @@
 #![allow(rustdoc::private_intra_doc_links, reason = "the comments are for those who read the code")]
 
 mod baseline;
-mod brake;
 mod brim;
 mod calm;
 mod downlink;
@@ -141,13 +140,6 @@ impl Congestion {
             updated_at: Time::ZERO,
             sets_grants: true,
         }
-    }
-
-    /// Turns on three rules. A limit that a backlog keeps full is tested even if too few links carry that backlog to judge
-    /// it. Trains outlast jitter, which leaves no work for the [`brake`]. And a path remembers its [`policer`].
-    pub fn with_slack(mut self, is_on: bool) -> Congestion {
-        (self.uplink.has_slack, self.downlink.has_slack) = (is_on, is_on);
-        self
     }
 
     pub fn join(&mut self, now: Time, slot: Slot, stats: &LinkStats) {

@@ -389,7 +389,7 @@ impl Limit {
     }
 
     /// Whether a sample met no congestion, even if some links lie.
-    pub fn is_surely_clean(&self, sample: &Sample) -> bool {
+    fn is_surely_clean(&self, sample: &Sample) -> bool {
         self.passed_at_worst(sample).is_none()
     }
 

@@ -28,8 +28,6 @@ const PADDING_BYTES: usize = PADDING_LEN + BULK_OVERHEAD + 28;
 /// The fewest and the most packets in a train that doubles the rate. At 30 % loss the most give the
 /// share that survives to within 2 %.
 const TRAIN_PACKETS: (usize, usize) = (100, 900);
-/// The bits of a train that has the most.
-pub(super) const LONGEST_BITS: f64 = (TRAIN_PACKETS.1 * PADDING_BYTES * 8) as f64;
 /// Such a train has about this many *runs*, which go to one neighbour each. Runs are short so that a
 /// full queue hits all links alike.
 const RUNS: usize = 200;
@@ -39,7 +37,7 @@ const MAX_TRAINS: u8 = 10;
 const EARNED_BY: usize = 512 << 20;
 /// No train is faster than this many bit/s, which is about what a relay's packet thread carries. Padding costs its
 /// receiver far less than pieces do, so only blocks may raise the rate further. See `journal/large-blocks.md`.
-pub(super) const FASTEST: f64 = 2.4e9;
+const FASTEST: f64 = 2.4e9;
 
 /// What blocks are doing to the uplink.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -437,11 +437,6 @@ fn the_delays_of_a_starved_host_are_not_wander() {
     assert!(wanders(|_| {}) && !wanders(starve));
 }
 
-fn with_slack(mut node: Node, is_on: bool) -> Node {
-    node.congestion = node.congestion.with_slack(is_on);
-    node
-}
-
 #[test]
 fn a_limit_that_a_backlog_to_one_neighbour_keeps_full_finds_the_line() {
     let flood_one = |node: &mut Node| {
@@ -450,8 +445,8 @@ fn a_limit_that_a_backlog_to_one_neighbour_keeps_full_finds_the_line() {
             node.send(at(node.ms), 0, Class::Bulk, packets_in_a_step(rate), node.uplink / rate);
         }
     };
-    let found = |is_on, known, host: fn(&mut Node)| {
-        let mut node = with_slack(Node::restarted(f64::INFINITY, None, known), is_on);
+    let found = |known, host: fn(&mut Node)| {
+        let mut node = Node::restarted(f64::INFINITY, None, known);
         node.queue = Some((1000.0 * MBIT, Time::ZERO));
         node.run(3000, starve);
         node.run(20_000, |node| {
@@ -461,9 +456,7 @@ fn a_limit_that_a_backlog_to_one_neighbour_keeps_full_finds_the_line() {
         node.uplink_mbit()
     };
     let remembered = Rates { uplink_mbit: Some(250), downlink_mbit: None };
-    assert_eq!(found(false, Rates::default(), |_| {}), 200.0);
-    assert_eq!(found(false, remembered, |_| {}), 250.0);
-    assert_near(found(true, Rates::default(), |_| {}), 1000.0);
-    assert_near(found(true, remembered, |_| {}), 1000.0);
-    assert_near(found(true, Rates::default(), starve), 1000.0);
+    assert_near(found(Rates::default(), |_| {}), 1000.0);
+    assert_near(found(remembered, |_| {}), 1000.0);
+    assert_near(found(Rates::default(), starve), 1000.0);
 }

@@ -12,7 +12,6 @@ use rhizome_link::{LinkStats, Outward, Time};
 use rhizome_trace::Decision;
 
 use super::baseline::Baselines;
-use super::brake::Brake;
 use super::limit::{ALIKE, Bottleneck, Effect, HOLD, Limit, Policy, SEARCH_STEP};
 use super::peak::LAPSE;
 use super::probe::{Load, Probe};
@@ -84,7 +83,6 @@ pub(super) struct UplinkControl {
     /// Until when the neighbours are told that the uplink is congested.
     congested_until: Time,
     probe: Probe,
-    brake: Brake,
     links: Slots<OutboundLink>,
     /// No link counts as disregarded.
     pub heeds_all: bool,
@@ -97,8 +95,6 @@ pub(super) struct UplinkControl {
     last_padded: Slot,
     /// For how long the limit has been full and unjudged, less the time for which it has not.
     unjudged: Duration,
-    /// See [`Congestion::with_slack`](super::Congestion::with_slack).
-    pub has_slack: bool,
 }
 
 impl UplinkControl {
@@ -127,7 +123,7 @@ impl UplinkControl {
 
     pub fn pacing_rate(&self) -> f64 {
         let train = self.probe.rate().filter(|_| self.probe.is_sending());
-        train.unwrap_or(self.brake.pace(self.limit.limit()))
+        train.unwrap_or(self.limit.limit())
     }
 
     pub fn has_dropped(&self) -> bool {
@@ -203,7 +199,6 @@ impl UplinkControl {
         self.last_sent = now;
         if !is_train {
             self.probe.earn(bytes);
-            self.brake.sent(now, bytes);
             // Pieces that follow a train meet its queue, and its drops say nothing of their own rate.
             if self.intervals.back().is_some_and(|last| last.is_train && now < last.end + INTERVAL)
             {
@@ -301,12 +296,9 @@ impl UplinkControl {
                 self.is_measured |= effect != Effect::Unclear;
             } else if is_heavy && self.are_most(links.len()) {
                 self.congested_until = now + HOLD;
-            } else if self.limit.is_surely_clean(&sample) {
-                self.brake.record_clean(sample.offered);
             }
             if effect == Effect::Cut {
                 self.probe.handle_cut(now, before, &self.limit);
-                self.brake.record_cut(self.limit.rate());
                 (self.is_measured, cuts) = (true, cuts + 1);
             }
         }
@@ -322,7 +314,7 @@ impl UplinkControl {
         if !(awaits_train || self.probe.is_sending()) && self.witnesses().count() > 0 {
             self.limit.expire(now, POLICY.usual);
             let is_idle = host.is_idle && !self.awaits_feedback();
-            let is_pressed = self.has_slack && self.unjudged >= PRESSED_AFTER;
+            let is_pressed = self.unjudged >= PRESSED_AFTER;
             let load = if is_idle {
                 Load::Idle
             } else if is_pressed {
@@ -338,13 +330,6 @@ impl UplinkControl {
                 self.probe.start_if_due(now, &self.limit, load, self.shortest_train(host));
             }
         }
-        // Where delays wander, trains are long enough.
-        let are_trains_short = !self.has_slack && host.wander.is_zero();
-        self.brake.update(
-            now,
-            self.limit.rate(),
-            if are_trains_short { self.hidden_queue() } else { 0.0 },
-        );
         (cuts, narrow)
     }
 
@@ -358,7 +343,7 @@ impl UplinkControl {
         if !host.wander.is_zero() {
             // A train that lasts as long as congestion must overflows the queue, or makes one that stands out.
             HOLD
-        } else if self.has_slack && self.baselines.usual_queue() > SLIGHT_QUEUE / 4.0 {
+        } else if self.baselines.usual_queue() > SLIGHT_QUEUE / 4.0 {
             // A train that is a step too fast then makes a queue which shows.
             Duration::from_secs_f64(self.hidden_queue() / SEARCH_STEP).min(INTERVAL)
         } else {

@@ -115,8 +115,7 @@ impl<B: Backend> Multicast<B> {
         let mut secret_rng = StdRng::from_seed(seed);
         let mut rng = SmallRng::from_rng(&mut secret_rng);
         let congestion =
-            Congestion::new(config.uplink_mbit, config.downlink_mbit, remembered.rates)
-                .with_slack(config.tuning.preview.slack);
+            Congestion::new(config.uplink_mbit, config.downlink_mbit, remembered.rates);
         let uplink = congestion.uplink_rate();
         let known: Vec<_> =
             remembered.neighbours.iter().filter_map(|key| roster.find(key)).collect();
@@ -127,7 +126,6 @@ impl<B: Backend> Multicast<B> {
             .with_openness(now, &config.openness)
             .with_pins(&config.pins)
             .with_tuning(tuning.overlay)
-            .with_slack(tuning.preview.slack)
             .with_trace(around.trace.clone());
         overlay.set_may_wait(may_wait);
         let mut out = Output::new(Uplink::new(uplink));
@@ -233,25 +231,20 @@ impl<B: Backend> Multicast<B> {
             self.transfers.record_stall(stall);
         }
         self.sampler.record_late_timer(late);
-        if self.config.tuning.preview.slack {
-            let is_passing = self.transfers.iter().any(|transfer| transfer.is_passing(now));
-            self.out.uplink.hold_old(self.slack.review(now, is_passing));
-        }
+        let is_passing = self.transfers.iter().any(|transfer| transfer.is_passing(now));
+        self.out.uplink.hold_old(self.slack.review(now, is_passing));
 
-        let tuning = &self.config.tuning;
         let stretches = self.transfers.busy().filter_map(|transfer| transfer.stretch(now));
-        let stretch = stretches.reduce(f32::min).filter(|_| tuning.preview.lean);
-        self.tick.set_stretch(stretch.unwrap_or(1.0));
+        self.tick.set_stretch(stretches.reduce(f32::min).unwrap_or(1.0));
         let is_ending = (self.transfers.busy())
-            .any(|transfer| transfer.is_ending(tuning) && transfer.block().lacking() > 0);
+            .any(|transfer| transfer.is_ending() && transfer.block().lacking() > 0);
         let Neighbourhood { socket, congestion, .. } = &self.around;
         let rate = congestion.uplink_rate().max(congestion.downlink_rate());
         self.tick.begin_turn(socket.read_through(now), is_ending, rate);
 
         // A block's last pieces are on the way to its delivery, also once they are all here.
-        let is_pressing = (self.transfers.busy()).any(|transfer| {
-            transfer.is_ending(tuning) && transfer.block().stage() == Stage::Gathering
-        });
+        let is_pressing = (self.transfers.busy())
+            .any(|transfer| transfer.is_ending() && transfer.block().stage() == Stage::Gathering);
         self.intake.set_patience(if is_pressing {
             Duration::ZERO
         } else {
@@ -440,8 +433,7 @@ impl<B: Backend> Multicast<B> {
         {
             // The datagrams of one send must be of one size. A short head's first byte is more than its kind.
             let are_pieces = is_piece(&run.frames) && is_piece(&outgoing.frames);
-            let is_alike = run.frames[0] == outgoing.frames[0]
-                || (are_pieces && self.config.tuning.preview.lean);
+            let is_alike = run.frames[0] == outgoing.frames[0] || are_pieces;
             if !is_alike || run.frame_len != outgoing.frame_len {
                 self.sequel = Some(run);
                 return;

@@ -1,6 +1,6 @@
 //! Blocks that take the line and the cores so briefly that they need not wait for others.
 //!
-//! This is shortest job first. It is behind `Preview::slack`. See `journal/block-rate.md`.
+//! This is shortest job first. See `journal/block-rate.md`.
 
 use std::time::Duration;
 

@@ -81,7 +81,7 @@ impl Neighbourhood {
         link: LinkStats,
         binding_key: [u8; 32],
     ) -> Option<Slot> {
-        let slot = self.neighbours.join(now, peer, link, binding_key, self.tuning.preview.slack)?;
+        let slot = self.neighbours.join(now, peer, link, binding_key)?;
         if Roster::is_stranger(peer.0) {
             self.scores.forget(peer.0);
         }
@@ -162,10 +162,8 @@ impl Neighbourhood {
         let hop_ms = self.socket.hop_ms(now, self.tuning.hop_ms);
         self.trees.refresh_links(&self.neighbours, &self.scores, hop_ms);
         self.trees.set_rate(self.congestion.relay_rate());
-        if self.tuning.preview.slack {
-            self.strain.review(now, self.socket.usual_ms(), self.trees.socket_lags());
-            self.trees.set_strain(self.strain.factor(), self.socket.told_ms());
-        }
+        self.strain.review(now, self.socket.usual_ms(), self.trees.socket_lags());
+        self.trees.set_strain(self.strain.factor(), self.socket.told_ms());
         cuts
     }
 

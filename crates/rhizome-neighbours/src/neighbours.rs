@@ -271,7 +271,6 @@ impl Neighbours {
         (id, role): (PeerId, Role),
         link: LinkStats,
         binding_key: [u8; 32],
-        waits_long: bool,
     ) -> Option<Slot> {
         let slot = self.slots.first_free()?;
         let neighbour = Neighbour {
@@ -286,7 +285,7 @@ impl Neighbours {
             outage_at: None,
             lagged_at: None,
             run_last: 0,
-            order: Reordering::new(waits_long),
+            order: Reordering::default(),
             calm: CalmLoss::default(),
             latest: 0,
             read_at: now,

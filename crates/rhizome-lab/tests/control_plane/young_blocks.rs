@@ -260,7 +260,6 @@ fn a_producer_whose_turn_is_a_second_late_still_signs_it_and_gets_it_confirmed()
 #[test]
 fn a_producer_that_is_a_window_behind_catches_up_without_waiting_for_each_confirmation() {
     let mut net = Net::new(5, trusted(5, 4)).keeping_young_blocks();
-    net.nodes.iter_mut().for_each(|node| node.config.tuning.preview.slack = true);
     net.start_all();
     chain(&mut net, 1..=400, 5, &[]);
     chain(&mut net, (402..=640).filter(|height| height % 4 != 1), 5, &[]);
@@ -272,7 +271,6 @@ fn a_producer_that_is_a_window_behind_catches_up_without_waiting_for_each_confir
 #[test]
 fn a_sole_producer_signs_a_window_between_two_inventories_while_every_neighbour_keeps_up() {
     let mut net = Net::new(4, roster(members(4, 1), TURNS)).keeping_young_blocks();
-    net.nodes.iter_mut().for_each(|node| node.config.tuning.preview.slack = true);
     net.start_all();
     let put = |net: &mut Net, height| {
         net.publish(0, height, bytes(height, 1000, 0))?;

@@ -9,7 +9,7 @@ use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::{Arithmetic, Run};
 use rhizome_trace::{Event, Quantity};
 
-use crate::{assert_held, assert_never_broken, on_many_seeds, play, play_with_slack, scenario};
+use crate::{assert_held, assert_never_broken, on_many_seeds, play, scenario};
 
 /// Twelve nodes, half of them in Europe, with no random loss.
 const TWELVE: &str = r#"
@@ -145,13 +145,17 @@ fn packets_that_are_overtaken_by_far_cost_no_redundancy() {
         fault = [{ at_s = 1, do = "links", set = { reorder = 0.5, reorder_ms = 120 } }]
         "#,
     );
-    assert_held(&scenario, &play_with_slack(&scenario), &["lean", "on-time"]);
+    assert_held(&scenario, &play(&scenario, Arithmetic::Hollow, 1), &["lean", "on-time"]);
 }
 
 #[test]
 fn trains_outlast_the_jitter_that_would_hide_their_queue() {
     let links = "links = { loss = 0.1, jitter_ms = 8, reorder = 0.1, reorder_ms = 10 }";
-    let run = play_with_slack(&scenario(&format!("nodes = 14\nmbit = 1000\nblocks = 1\n{links}")));
+    let run = play(
+        &scenario(&format!("nodes = 14\nmbit = 1000\nblocks = 1\n{links}")),
+        Arithmetic::Hollow,
+        1,
+    );
     for trace in &run.traces {
         let limits =
             trace.records().filter_map(|record| match record.expect("a whole record").event {
@@ -173,7 +177,7 @@ fn flows_with_policers_of_their_own_are_not_flooded() {
     });
     let load = "nodes = 8\nblocks = 20\nblock_sizes = [4194304]\nlinks.loss = 0";
     let scenario = scenario(&format!("{load}\n{}", flows.concat()));
-    assert_held(&scenario, &play_with_slack(&scenario), &["polite"]);
+    assert_held(&scenario, &play(&scenario, Arithmetic::Hollow, 1), &["polite"]);
 }
 
 #[test]

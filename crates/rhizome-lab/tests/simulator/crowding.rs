@@ -6,11 +6,10 @@ use rhizome_lab::check;
 use rhizome_lab::record::Fact;
 use rhizome_lab::report::Verdict;
 use rhizome_lab::scenario::{Fault, FaultKind, Scenario};
-use rhizome_lab::sim::{Arithmetic, Run};
+use rhizome_lab::sim::Arithmetic;
 
 use crate::{
-    assert_held, assert_never_broken, assert_no_complaint, on_seeds_up_to, play, play_with_slack,
-    scenario,
+    assert_held, assert_never_broken, assert_no_complaint, on_seeds_up_to, play, scenario,
 };
 
 /// The pieces of a block of 8 MiB, and as many more as a loss of 30 % takes.
@@ -142,10 +141,7 @@ fn it_fetches_by_hash_in_time_on_other_seeds_too() {
 
 /// How many heights from `first` on the last node has not delivered on its last disk by the end of the run.
 fn lost_from(first: u64, scenario: &Scenario) -> usize {
-    lost_in(play(scenario, Arithmetic::Hollow, 1), first, scenario)
-}
-
-fn lost_in(run: Run, first: u64, scenario: &Scenario) -> usize {
+    let run = play(scenario, Arithmetic::Hollow, 1);
     let (last, mut lacked) =
         (scenario.nodes as u32 - 1, BTreeSet::from_iter(first..=scenario.blocks as u64));
     for record in run.records {
@@ -189,15 +185,8 @@ fn hiccups_from(first_s: f64) -> impl Iterator<Item = Fault> {
 fn a_far_node_that_is_stopped_for_a_fifth_of_the_time_catches_up_with_a_fast_chain() {
     let mut wiped = far_node_is_wiped(400_000);
     wiped.faults.extend(hiccups_from(14.2));
-    assert_eq!(lost_from(1, &wiped), 0, "blocks were pruned while they gave way");
-}
-
-#[test]
-fn so_it_does_in_the_slack_of_live_blocks() {
-    let mut wiped = far_node_is_wiped(400_000);
-    wiped.faults.extend(hiccups_from(14.2));
     assert_no_complaint(on_seeds_up_to(4, wiped), |scenario| {
-        let lost = lost_in(play_with_slack(scenario), 1, scenario);
+        let lost = lost_from(1, scenario);
         (lost > 0).then(|| format!("seed {}: {lost} blocks were lost", scenario.seed))
     });
 }

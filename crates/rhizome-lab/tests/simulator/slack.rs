@@ -1,6 +1,6 @@
 //! Live blocks on crowded machines, while nodes fail and return, hosts take cores away or a backlog drains.
 //!
-//! These have `Preview::slack` on, and the costs of AVX2. See `journal/slack.md` and `journal/slow-machines.md`.
+//! These have the costs of AVX2. See `journal/slack.md` and `journal/slow-machines.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,8 +25,7 @@ fn file(name: &str) -> Scenario {
 
 fn play(scenario: &Scenario) -> (Plan, Run) {
     let plan = scenario.resolve(Map::built_in()).expect("a valid plan");
-    let mut settings = Settings { kernel: KernelCeiling::Avx2, threads: 1, ..Settings::default() };
-    settings.tuning.preview.slack = true;
+    let settings = Settings { kernel: KernelCeiling::Avx2, threads: 1, ..Settings::default() };
     let run = sim::simulate(&plan, Arithmetic::Hollow, &settings).expect("a run");
     (plan, run)
 }

@@ -5,7 +5,7 @@ use rhizome_lab::map::Map;
 use rhizome_lab::record::Fact;
 use rhizome_lab::scenario::Scenario;
 use rhizome_lab::sim::{Arithmetic, Run, Settings, simulate};
-use rhizome_mesh::{Preview, Tuning};
+use rhizome_mesh::Tuning;
 
 const NODES: u64 = 24;
 
@@ -16,7 +16,8 @@ fn play(attacker: Option<&str>, reports: bool) -> Run {
     if let Some(kind) = attacker {
         scenario.add_attacker(kind);
     }
-    let tuning = Tuning { preview: Preview { reports, ..Preview::default() }, ..Tuning::default() };
+    let mut tuning = Tuning::default();
+    tuning.preview.reports = reports;
     let plan = scenario.resolve(Map::built_in()).expect("a sound scenario");
     let run = simulate(&plan, Arithmetic::Hollow, &Settings { tuning, ..Settings::default() })
         .expect("a run");

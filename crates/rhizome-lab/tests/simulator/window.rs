@@ -6,7 +6,7 @@ use std::time::Duration;
 use rhizome_lab::record::{Fact, Outcome};
 use rhizome_lab::sim::{Arithmetic, Edition, Run, fault_mix};
 
-use crate::{assert_held, play, play_with_slack, scenario};
+use crate::{assert_held, play, scenario};
 
 const SLOWEST_RETURN: &str = "nodes = 14\nblocks = 150\nmbit = 200\nwarmup_s = 10\n\
                               fault = [{ do = 'stop', nodes = 'node:5', at_s = 5, for_s = 236 }]";
@@ -83,16 +83,7 @@ fn a_backlog_does_not_wait_for_room_that_the_windows_slack_gives_it() {
 #[test]
 #[ignore = "takes a minute of CPU time; .ci/run includes it"]
 fn the_slowest_promised_downlink_gets_its_newest_64_in_time_and_the_oldest_too() {
-    let run = survive(SLOWEST_RETURN, &["catch-up"]);
-    assert_eq!(delivered(&run, 5), (1..=150).collect());
-}
-
-#[test]
-#[ignore = "takes a minute of CPU time; .ci/run includes it"]
-fn so_it_does_in_the_slack_of_live_blocks() {
-    let slowest = scenario(SLOWEST_RETURN);
-    let run = play_with_slack(&slowest);
-    assert_held(&slowest, &run, &["catch-up", "on-time"]);
+    let run = survive(SLOWEST_RETURN, &["catch-up", "on-time"]);
     assert_eq!(delivered(&run, 5), (1..=150).collect());
 }
 

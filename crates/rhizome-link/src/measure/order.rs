@@ -26,12 +26,12 @@ const LAPSE_PACKETS: u64 = 1024;
 const SAME_RUN: Duration = Duration::from_micros(300);
 
 /// The order in which one link's packets arrive.
+#[derive(Default)]
 pub struct Reordering {
-    /// The highest packet number seen, and since when, for each rise during the last `most`
+    /// The highest packet number seen, and since when, for each rise during the last [`LONG_WINDOW`]
     /// and one before that. Oldest first. The packets of a run share an entry.
     highest: VecDeque<(Time, u64)>,
     window: Duration,
-    most: Duration,
     /// When a packet last needed half of `window`, and the highest number then.
     needed_at: (Time, u64),
     /// Each very late packet adds [`RARE`], and each rise of the highest number takes that rise off.
@@ -39,13 +39,6 @@ pub struct Reordering {
 }
 
 impl Reordering {
-    /// Unless it `waits_long`, no packet is waited for longer than 30 ms.
-    pub fn new(waits_long: bool) -> Reordering {
-        let most = if waits_long { LONG_WINDOW } else { SHORT_WINDOW };
-        let (highest, window, needed_at, pressure) = Default::default();
-        Reordering { highest, window, most, needed_at, pressure }
-    }
-
     /// Takes in the number of a packet that has arrived.
     #[inline]
     pub fn saw_packet(&mut self, now: Time, number: u64) {
@@ -56,7 +49,7 @@ impl Reordering {
             Some((at, highest)) if now - *at < SAME_RUN => *highest = number,
             _ => {
                 self.highest.push_back((now, number));
-                while self.highest.get(1).is_some_and(|&(at, _)| now - at > self.most) {
+                while self.highest.get(1).is_some_and(|&(at, _)| now - at > LONG_WINDOW) {
                     self.highest.pop_front();
                 }
                 let (at, then) = self.needed_at;
@@ -70,7 +63,7 @@ impl Reordering {
     fn saw_late_packet(&mut self, now: Time, number: u64) {
         let overtaker = self.highest.partition_point(|&(_, highest)| highest <= number);
         let late = self.highest.get(overtaker).map_or(Duration::ZERO, |&(at, _)| now - at);
-        let mut late = late.min(self.most);
+        let mut late = late.min(LONG_WINDOW);
         if late > SHORT_WINDOW && late * 2 >= self.window {
             self.pressure = (self.pressure + RARE).min(2 * MANY * RARE);
             if self.pressure < MANY * RARE {
@@ -116,7 +109,7 @@ mod tests {
     }
 
     fn after(arrivals: &[(u64, u64)]) -> Reordering {
-        let mut order = Reordering::new(true);
+        let mut order = Reordering::default();
         arrivals.iter().for_each(|&(ms, number)| order.saw_packet(at(ms), number));
         order
     }

@@ -112,9 +112,8 @@ impl MtuDiscovery {
     }
 
     /// The sizes to probe now, largest first. Call it only when a small packet has got through
-    /// since the last call, so that an outage is not taken for a narrow path. Unless it `doubts_base`, no path
-    /// is found blocked.
-    pub fn poll_probes(&mut self, now: Time, rtt: Duration, doubts_base: bool) -> Vec<usize> {
+    /// since the last call, so that an outage is not taken for a narrow path.
+    pub fn poll_probes(&mut self, now: Time, rtt: Duration) -> Vec<usize> {
         if self.is_blocked {
             if now < self.confirm_at {
                 return Vec::new();
@@ -123,7 +122,9 @@ impl MtuDiscovery {
             return vec![self.mtu];
         }
         let worn = self.unanswered == 0 && self.packets_since_confirmed >= CONFIRM_EVERY_PACKETS;
-        let confirming = (self.mtu > BASE || doubts_base) && (now >= self.confirm_at || worn);
+        // Only bulk needs packets of the base size, so a link that may never carry any does not probe that.
+        let is_needed = self.ceiling > BASE || self.packets_since_confirmed > 0;
+        let confirming = is_needed && (now >= self.confirm_at || worn);
         if confirming && self.unanswered < CONFIRM_PROBES {
             let copies =
                 if self.unanswered < SINGLE_PROBES { 1 } else { CONFIRM_PROBES - SINGLE_PROBES };

@@ -175,10 +175,9 @@ impl Net {
         net
     }
 
-    /// Two nodes that watch their paths, linked for two seconds. The second lists `other` too, which works from then on.
+    /// Two nodes, linked for two seconds. The second lists `other` too, which works from then on.
     pub fn watchful(rtt: Duration, loss: f64, other: Option<SocketAddr>) -> Net {
         let mut net = Net::new(2, rtt, loss, 1);
-        net.nodes.iter_mut().for_each(|node| node.endpoint.set_watches_paths(true));
         net.roster[1].addresses = [address(1)].into_iter().chain(other).collect();
         net.dial(0, 1);
         net.run(ms(2000));

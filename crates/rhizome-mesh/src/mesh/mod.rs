@@ -119,7 +119,7 @@ impl<B: Backend> Mesh<B> {
             bulletins: Bulletins::recover::<B>(&recovered.bulletins, &config.roster),
             comparisons: Comparisons::default(),
             disputes: Disputes::new(&recovered),
-            fetcher: Fetcher::new(around.downlink_rate(), config.tuning.preview),
+            fetcher: Fetcher::new(around.downlink_rate()),
             inquiries: Inquiries::default(),
             loads: Loads::default(),
             producer: Producer::new(&config, &seed, &recovered),

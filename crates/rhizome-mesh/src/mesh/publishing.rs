@@ -286,7 +286,7 @@ impl<B: Backend> Mesh<B> {
         let early = above.filter(|entry| self.table.is_own(&entry.header) && entry.is_owned());
         let early = early.map(|entry| entry.height());
         let added = Vec::from_iter(early.chain(self.producer.signing()).chain([height]));
-        retention::first_to_leave(&self.table, now, &added, self.config().tuning.preview.slack)
+        retention::first_to_leave(&self.table, now, &added)
     }
 
     /// Whether this node will not store a block unasked, although its height has no other: the height

@@ -1,33 +1,42 @@
-//! When the [fetcher](crate::fetcher) may pull the blocks that are not live, and how much at once.
+//! When the [fetcher](crate::fetcher) may pull the blocks that are not live, and how much at once: only in the
+//! [slack](rhizome_multicast::slack) that live ones leave.
 //!
-//! [`in_slack`] is one rule for every node. [`by_starvation`] has the older rules, and goes with `Preview::slack`.
+//! The rule asks neither what is scarce nor whether the node is starved. It only keeps old work from being ahead of a
+//! live block: none is requested while one passes, little is under way at any time, and none just before one is due.
 
-mod by_starvation;
 mod focus;
-mod in_slack;
+mod rhythm;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
+use rhizome_codec::GENERATION_PIECES;
 use rhizome_link::Time;
 use rhizome_multicast::Around;
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::job::BlockId;
+use rhizome_multicast::slack::Slack;
 use rhizome_multicast::slot::{PerSlot, Slot};
 use rhizome_multicast::time::ON_TIME;
-use rhizome_multicast::transfer::{Assembly, Transfer};
+use rhizome_multicast::transfer::{Assembly, Stage, Transfer};
 use rhizome_multicast::transfers::Transfers;
 
-use self::by_starvation::ByStarvation;
-use self::in_slack::InSlack;
+use self::focus::Focus;
+use self::rhythm::Rhythm;
 use crate::table::Table;
 
 /// The time over which a sender's rate is averaged.
 const RATE_OVER: Duration = Duration::from_millis(250);
-
 /// A late block that lacks no more generations than this is finished first.
 const TAIL: usize = 8;
+/// How many generations all windows together hold while no sender has sent anything lately.
+const LEAST_WINDOWS: usize = 32;
+/// A sought block has few senders, and no time for their windows to grow. So each holds at least this many.
+const SOUGHT_WINDOW: usize = 16;
+/// A window also holds what its sender delivers in two of its least round trips and this time. So about this much
+/// work waits ahead of a live block, wherever the queue is: on the line, in a tunnel, in the socket or for a check.
+const WINDOW_SLACK: Duration = Duration::from_millis(120);
 
 /// What holds until the next review.
 pub(crate) struct Turn {
@@ -40,12 +49,8 @@ pub(crate) struct Turn {
     pub missed_wait: bool,
     /// So do the live blocks that are lost causes, if they were published before this time.
     lost_wait_before: Option<Time>,
-    /// So do the last pieces of a large missed block, which would bring on its hash.
-    pub ends_wait: bool,
     /// The block for which all other large ones wait, at a node that is slow.
     focus: Option<BlockId>,
-    /// Missed blocks that are about to be pruned do not.
-    pub expiring_go_on: bool,
 }
 
 impl Turn {
@@ -63,48 +68,82 @@ impl Turn {
     }
 }
 
-pub(crate) enum Turns {
-    InSlack(InSlack),
-    ByStarvation(ByStarvation),
+#[derive(Default)]
+pub(crate) struct Turns {
+    /// The useful pieces of old blocks that each neighbour has sent in about the last [`RATE_OVER`] of slack.
+    pieces: PerSlot<f32>,
+    /// When a block was last sought, if one was at the last review. Its pieces come outside the slack too.
+    sought_at: Option<Time>,
+    slack: Slack,
+    rhythm: Rhythm,
+    focus: Focus,
 }
 
 impl Turns {
-    pub fn new(is_in_slack: bool) -> Turns {
-        if is_in_slack {
-            Turns::InSlack(InSlack::default())
-        } else {
-            Turns::ByStarvation(ByStarvation::default())
-        }
-    }
-
     /// A neighbour's piece has raised a rank, in a block that `is_live` or not.
     pub fn record_piece(&mut self, slot: Slot, is_live: bool) {
-        match self {
-            Turns::InSlack(_) if is_live => {}
-            Turns::InSlack(InSlack { pieces, .. })
-            | Turns::ByStarvation(ByStarvation { pieces, .. }) => pieces[slot] += 1.0,
+        if !is_live {
+            self.pieces[slot] += 1.0;
         }
-    }
-
-    /// Whether a block that is not live goes before the missed ones. Another node's search has this node's missed blocks
-    /// sought too, which does not make them urgent.
-    pub fn is_sought<B: Backend>(&self, now: Time, transfer: &Transfer<B>, table: &Table) -> bool {
-        let is_only_missed = || !transfer.is_pressing() && table.wants(transfer.block().header());
-        transfer.is_awaited(now) && !(matches!(self, Turns::InSlack(_)) && is_only_missed())
     }
 
     pub fn review<B: Backend>(
         &mut self,
         now: Time,
-        (table, transfers): (&Table, &Transfers<B>),
+        transfers: &Transfers<B>,
         around: Around<'_>,
         is_any_sought: bool,
     ) -> Turn {
-        match self {
-            Turns::InSlack(rule) => rule.review(now, transfers, around, is_any_sought),
-            Turns::ByStarvation(rules) => {
-                rules.review(now, (table, transfers), around, is_any_sought)
+        let mut passing = transfers.iter().filter(|transfer| transfer.is_passing(now));
+        let newest_passing = passing.clone().filter_map(|transfer| transfer.block().born()).max();
+        self.rhythm.begin_review(now);
+        for block in transfers.blocks() {
+            let is_unfinished = block.stage() == Stage::Gathering && block.is_live(now);
+            if let Some(born) = block.born() {
+                self.rhythm.record(now, born, is_unfinished);
             }
         }
+        let time_left = if is_any_sought { Duration::MAX } else { self.rhythm.time_left(now) };
+        let mut windows = self.windows(now, around, time_left);
+        self.sought_at = is_any_sought.then_some(now);
+        if is_any_sought {
+            windows = windows.map(|window| window.max(SOUGHT_WINDOW));
+        } else if time_left.is_zero() {
+            windows = PerSlot::default();
+        }
+        let missed_wait = self.slack.review(now, newest_passing.is_some() || is_any_sought);
+        let is_slow = around.is_slow();
+        Turn {
+            focus: (is_slow && !is_any_sought).then(|| self.focus.review(now, transfers)).flatten(),
+            windows,
+            is_live_first: passing
+                .any(|transfer| transfer.block().lacking() > 0 && !transfer.block().is_own()),
+            missed_wait,
+            // A slow node gains nothing by dropping a late block. See `journal/slack.md`.
+            lost_wait_before: newest_passing
+                .max(is_any_sought.then_some(now))
+                .filter(|_| missed_wait && !is_slow),
+        }
     }
+
+    /// A sender's rate is kept while old blocks wait, so each stretch of slack begins at full speed. No
+    /// window holds more than its sender delivers in the `time_left`.
+    fn windows(&mut self, now: Time, around: Around<'_>, time_left: Duration) -> PerSlot<usize> {
+        let pulled_for = self.sought_at.map_or(self.slack.open_for(now), |at| now - at);
+        let kept = (-pulled_for.div_duration_f32(RATE_OVER)).exp();
+        self.pieces.iter_mut().for_each(|pieces| *pieces *= kept);
+        let least = LEAST_WINDOWS / around.neighbours.len().max(1);
+        std::array::from_fn(|slot| {
+            let rtt = around.neighbours.get(slot).map_or(Duration::ZERO, |to| to.link.min_rtt);
+            let depth = (rtt * 2 + WINDOW_SLACK).min(time_left);
+            let pieces = self.pieces[slot] * depth.div_duration_f32(RATE_OVER);
+            least + pieces as usize / GENERATION_PIECES
+        })
+    }
+}
+
+/// Whether a block that is not live goes before the missed ones. Another node's search has this node's missed blocks
+/// sought too, which does not make them urgent.
+pub(crate) fn is_sought<B: Backend>(now: Time, transfer: &Transfer<B>, table: &Table) -> bool {
+    transfer.is_awaited(now) && (transfer.is_pressing() || !table.wants(transfer.block().header()))
 }

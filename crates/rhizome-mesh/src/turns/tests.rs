@@ -23,7 +23,7 @@ impl Node {
         Node {
             table,
             multicast: fixtures::multicast(config(ME), &[10, 10]),
-            turns: Turns::new(true),
+            turns: Turns::default(),
         }
     }
 
@@ -48,7 +48,7 @@ impl Node {
 
     fn review(&mut self, ms: u64) -> Turn {
         let (transfers, around) = (self.multicast.transfers(), self.multicast.around());
-        self.turns.review(at(ms), (&self.table, transfers), around, false)
+        self.turns.review(at(ms), transfers, around, false)
     }
 
     fn is_held_back(&mut self, ms: u64, id: BlockId) -> bool {
@@ -80,7 +80,7 @@ fn so_it_does_to_a_sought_one() {
     let late = node.open(1, Some(1000));
     let (transfers, around) = (node.multicast.transfers(), node.multicast.around());
     let is_held_back = [false, true].map(|is_any_sought| {
-        let turn = node.turns.review(at(2600), (&node.table, transfers), around, is_any_sought);
+        let turn = node.turns.review(at(2600), transfers, around, is_any_sought);
         turn.holds_back(at(2600), transfers.find(late).expect("an open block"))
     });
     assert_eq!(is_held_back, [false, true]);
@@ -101,7 +101,7 @@ fn only_its_own_search_puts_a_nodes_missed_block_before_the_others() {
         let id = node.open(1, None);
         node.multicast.seek(at(0), id, SlotSet::default(), (0, false), is_own);
         let transfer = node.multicast.transfers().find(id).expect("an open block");
-        assert_eq!(node.turns.is_sought(at(0), transfer, &node.table), is_own);
+        assert_eq!(is_sought(at(0), transfer, &node.table), is_own);
     }
 }
 
@@ -135,7 +135,7 @@ fn nor_does_it_drop_a_late_block_for_a_sought_one() {
     fixtures::slow_down(&mut node.multicast, at(5000));
     let late = node.open(1, Some(5000));
     let (transfers, around) = (node.multicast.transfers(), node.multicast.around());
-    let turn = node.turns.review(at(6600), (&node.table, transfers), around, true);
+    let turn = node.turns.review(at(6600), transfers, around, true);
     assert!(turn.focus.is_none() && !turn.holds_back(at(6600), transfers.find(late).unwrap()));
 }
 
@@ -152,8 +152,24 @@ fn the_window_of_a_sought_block_follows_its_senders_rate_however_long_it_takes()
     let windows = Vec::from_iter((0..2500).step_by(5).map(|ms| {
         (0..32).for_each(|_| node.turns.record_piece(0, false));
         let (transfers, around) = (node.multicast.transfers(), node.multicast.around());
-        node.turns.review(at(ms), (&node.table, transfers), around, true).windows[0]
+        node.turns.review(at(ms), transfers, around, true).windows[0]
     }));
     // The sender brings 28 generations in two round trips and the window's slack.
     assert_eq!([windows[300], windows[499]], [16 + 27; 2]);
+}
+
+#[test]
+fn a_window_follows_its_senders_rate_and_outlasts_a_live_block() {
+    let (mut rule, multicast) = (Turns::default(), fixtures::multicast(config(ME), &[65, 65]));
+    let around = multicast.around();
+    // A hundred generations in the 250 ms that two round trips and the window's slack make.
+    rule.pieces[0] = 100.5 * GENERATION_PIECES as f32;
+    assert_eq!(rule.windows(at(0), around, Duration::MAX)[..2], [116, 16]);
+    assert_eq!(rule.windows(at(0), around, RATE_OVER / 2)[..2], [66, 16]);
+    for ms in (0..1000).step_by(5) {
+        assert_eq!(rule.windows(at(ms), around, Duration::MAX)[0], 116);
+        rule.slack.review(at(ms), true);
+    }
+    rule.slack.review(at(1000), false);
+    assert_eq!(rule.windows(at(3000), around, Duration::MAX)[0], 16);
 }

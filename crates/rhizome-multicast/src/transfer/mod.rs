@@ -61,7 +61,6 @@ use crate::job::{Challenge, Opened, Restored, Task, Ticket};
 use crate::neighbourhood::Neighbourhood;
 use crate::output::Output;
 use crate::score::Observation;
-use crate::settings::Tuning;
 use crate::slot::{Slot, SlotSet};
 use crate::time::{SAVE_EVERY, ms};
 use crate::uplink::{Outgoing, Queued, Uplink};
@@ -262,9 +261,9 @@ impl<B: Backend> Transfer<B> {
     }
 
     /// Whether the block's last generations have begun to arrive.
-    pub fn is_ending(&self, tuning: &Tuning) -> bool {
+    pub fn is_ending(&self) -> bool {
         // On crowded machines the quickest stripe ends while half of the block is still to come.
-        self.is_ending && (!tuning.preview.lean || self.assembly.lacking() <= stretch::LAST_ROUND)
+        self.is_ending && self.assembly.lacking() <= stretch::LAST_ROUND
     }
 
     /// By how much the periods of work on the block [`stretch`], if it is live and still arriving.

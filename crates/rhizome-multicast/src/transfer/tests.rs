@@ -511,7 +511,6 @@ fn a_node_that_is_starved_most_of_the_time_still_leaves_a_late_parent() {
 fn a_starved_node_soon_leaves_a_parent_that_is_silent_unless_that_says_it_lags() {
     let has_left = |silent_ms, socket_lag| {
         let mut node = Node::live();
-        node.around.tuning.preview.slack = true;
         let offer = advert(Advertised::Offer { distance: 0, hops: 1 });
         node.around.trees.handle_advert(PARENT, Advert { socket_lag, ..offer });
         node.hear_has(PARENT, GENERATIONS);
@@ -609,7 +608,6 @@ fn a_block_that_cannot_leave_its_producer_in_time_holds_no_old_one_back() {
 #[test]
 fn a_block_that_is_not_live_is_sent_only_in_the_slack_unless_it_is_asked_for_by_hash() {
     let mut node = Node::new(ME);
-    node.around.tuning.preview.slack = true;
     node.transfer.load(
         node.now(),
         vec![Bytes::from([0, 1].repeat(48)); GENERATIONS],

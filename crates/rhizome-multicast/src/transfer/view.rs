@@ -130,8 +130,7 @@ impl<'a, B: Backend> View<'a, B> {
             return ms(self.tuning.feedback_ms);
         }
         let since = self.block.completed_since(self.block.sources().div_ceil(NEWS_SHARE));
-        let stretch =
-            if self.tuning.preview.lean { stretch::of_periods(self.block, self.now) } else { 1.0 };
+        let stretch = stretch::of_periods(self.block, self.now);
         ((self.now - since) / FRAMES_PER_NEWS)
             .mul_f64(stretch.min(MOST_STRETCH).into())
             .min(SLOWEST_FEEDBACK)
@@ -153,9 +152,6 @@ impl<'a, B: Backend> View<'a, B> {
     /// For how long a shortage of CPU explains a neighbour's silence. A slow sender is late with its pieces by the sum of
     /// its stalls, but silent only for the longest, or while its packets wait in this node's socket.
     fn unheard(&self, slot: Slot) -> Duration {
-        if !self.tuning.preview.slack {
-            return self.slowdown();
-        }
         let stall = USUAL_STALL + ms(LAGS_IN_A_STALL * f32::from(self.trees.socket_lag_of(slot)));
         self.slowdown().min(self.wander + self.socket_lag + stall)
     }
@@ -194,11 +190,7 @@ impl<'a, B: Backend> View<'a, B> {
     /// How long the producer expects to take to send so many generations, [stretched](stretch) if they come more slowly.
     pub fn seeding_time(&self, generations: usize) -> Duration {
         let stated = self.block.header().fields().pace * generations as u32;
-        if self.tuning.preview.lean {
-            stated.mul_f64(stretch::of_schedule(self.block).into())
-        } else {
-            stated
-        }
+        stated.mul_f64(stretch::of_schedule(self.block).into())
     }
 
     /// How long so many generations take. That is their [`seeding_time`](Self::seeding_time), unless the block has come

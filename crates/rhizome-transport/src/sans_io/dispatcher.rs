@@ -179,8 +179,7 @@ impl<R> Dispatcher<R> {
         let mut now = env.now();
         let mut unsent_since = None;
         while let Some(job) = env.mesh().poll_job(now) {
-            let is_tiny =
-                env.mesh().config().tuning.preview.slack && self.allowance.admits_tiny(now, &job);
+            let is_tiny = self.allowance.admits_tiny(now, &job);
             if is_tiny || !self.has_heavy_load() && self.allowance.admits(now, &job) {
                 let (done, ended) = (env.run(job), env.now());
                 self.allowance.spend(now, ended);

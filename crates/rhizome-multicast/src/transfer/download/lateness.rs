@@ -139,7 +139,7 @@ impl<B: Backend> Lateness<'_, B> {
     /// Nor does a node that is far slower than its fellows wait for the tail from one that has the block.
     fn slowdown(&self) -> Duration {
         let &Lateness { view, sender, request, .. } = self;
-        if view.tuning.preview.slack && view.is_out(request.sender) {
+        if view.is_out(request.sender) {
             return view.wander;
         }
         let is_tail = view.is_live() && view.block.lacking() <= TAIL;

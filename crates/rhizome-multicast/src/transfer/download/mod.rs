@@ -49,10 +49,6 @@ use crate::score::Observation;
 use crate::slot::{PerSlot, Slot, SlotSet, Slots};
 use crate::time::{ON_TIME, in_ms, ms};
 
-/// Catch-up pulls count this many times their size against the downlink's pacer, to keep clear of
-/// its limit. An overflow would make senders slow down and add redundancy, for the next live block
-/// too.
-const CATCH_UP_HEADROOM: f32 = 1.15;
 /// The most *hedges* of one generation: requests to earlier senders that stand beside the newest.
 const MAX_HEDGES: usize = 4;
 
@@ -600,10 +596,8 @@ impl Download {
         // The pieces that are missing, with the manifest and a little redundancy.
         let datagrams = state.shape().pieces - state.rank() + 3;
         let bytes = datagrams * piece_wire_bytes(state.shape().width);
-        let headroom =
-            if view.is_live() || view.tuning.preview.slack { 1.0 } else { CATCH_UP_HEADROOM };
         review.windows[source.slot] -= usize::from(!view.is_live());
-        review.downlink.spend(view.now, (bytes as f32 * headroom) as usize);
+        review.downlink.spend(view.now, bytes);
         self.request(view, generation, source.slot, Kind::Pull { failed });
     }
 

@@ -12,7 +12,6 @@ fn after(count: usize, pace_ms: u64) -> Node {
 
 fn unstarved_after(count: usize, pace_ms: u64) -> Node {
     let mut node = Node::live_with(|header| header.pace = Duration::from_millis(2));
-    node.around.tuning.preview.lean = true;
     node.play(count as u64 * pace_ms, |generation| (1 + generation as u64) * pace_ms);
     node
 }
@@ -54,7 +53,7 @@ fn a_piece_of_the_last_generation_is_no_end_while_over_a_round_is_lacking() {
     let is_ending = |count| {
         let mut node = after(count, 4);
         node.transfer.record_arrival(GENERATIONS - 1);
-        node.transfer.is_ending(&node.around.tuning)
+        node.transfer.is_ending()
     };
     assert_eq!([GENERATIONS - STRIPES - 1, GENERATIONS - STRIPES].map(is_ending), [false, true]);
 }

@@ -377,8 +377,7 @@ impl Upload {
             let may_wait = !view.is_live() && self.is_second_copy(view, generation, slot);
             // Before the peer counts as stuck, it hears who has the first copy and moves its request there.
             let wait = if may_wait { STANDSTILL * 2 } else { Duration::ZERO };
-            let is_old =
-                !view.is_live() && !self.peers[slot].has_searched && view.tuning.preview.slack;
+            let is_old = !view.is_live() && !self.peers[slot].has_searched;
             return if is_old { Priority::Old } else { Priority::Background }(view.now + wait);
         };
         let reach_ms = priority::reach_ms(view, generation, slot, neighbour);
@@ -394,9 +393,7 @@ impl Upload {
             None => -reach_ms,
         };
         // A block that is set back is far from the position, and may be a hostile producer's.
-        let passes = view.tuning.preview.slack
-            && tiny::is_tiny(view.block.geometry())
-            && view.block.setback().is_zero();
+        let passes = tiny::is_tiny(view.block.geometry()) && view.block.setback().is_zero();
         let head_start_ms = if passes { in_ms(tiny::HEAD_START) } else { 0.0 };
         priority::live(born + view.block.setback(), generation, offset_ms - head_start_ms)
     }
@@ -664,8 +661,7 @@ fn redundancy<B: Backend>(
     let starved_ms = if view.block.is_own() { 0.0 } else { in_ms(view.block.starved_for()) };
     let is_relay =
         matches!(view.advertised(slot, generation), Advertised::Subscription { size: 2.., .. });
-    let least =
-        if view.tuning.preview.lean { redundancy::least_price(is_relay, starved_ms) } else { 0.0 };
+    let least = redundancy::least_price(is_relay, starved_ms);
     if redundancy::has_leisure(view, generation, slot) {
         return Redundancy::thin(loss).at_least(least);
     }
