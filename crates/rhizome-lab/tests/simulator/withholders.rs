@@ -6,15 +6,18 @@ use rhizome_lab::sim::Arithmetic;
 
 use crate::{assert_held, assert_no_complaint, assert_none_breaks, on_seeds_up_to, play, scenario};
 
-fn beside(kind: &str, blocks: usize) -> Scenario {
+/// The file's blocks go down the small forest. Those of 35 generations go down the large one.
+const SIZES: [usize; 2] = [1_400_000, 1_510_000];
+
+fn beside(kind: &str, blocks: usize, size: usize) -> Scenario {
     let file = include_str!("../../../../scenarios/attacks/fast-withholders.toml");
     let file = file.replace("[\"withholder\"]", &format!("[\"{kind}\"]"));
-    Scenario { blocks, ..scenario(&file) }
+    Scenario { blocks, block_sizes: vec![size], ..scenario(&file) }
 }
 
 /// Each block's times, beside relays of this kind.
-fn times(kind: &str, blocks: usize) -> Vec<Spread> {
-    times_in(&beside(kind, blocks))
+fn times(kind: &str, blocks: usize, size: usize) -> Vec<Spread> {
+    times_in(&beside(kind, blocks, size))
 }
 
 fn times_in(scenario: &Scenario) -> Vec<Spread> {
@@ -30,24 +33,30 @@ fn excess(attacked_ms: f64, plain_ms: f64, times: f64) -> Vec<String> {
 
 #[test]
 fn from_the_third_block_plain_withholders_add_under_a_quarter_to_the_median() {
-    let sum = |kind| times(kind, 8)[2..].iter().map(|block| block.p50).sum::<f64>();
-    let plain = sum("observer");
-    assert_none_breaks(["withholder", "part-withholder"], |&kind| excess(sum(kind), plain, 1.25));
+    for size in SIZES {
+        let sum = |kind| times(kind, 8, size)[2..].iter().map(|block| block.p50).sum::<f64>();
+        let (plain, kinds) = (sum("observer"), ["withholder", "part-withholder"]);
+        assert_none_breaks(kinds.map(|kind| (kind, size)), |&(kind, _)| {
+            excess(sum(kind), plain, 1.25)
+        });
+    }
 }
 
 #[test]
 fn turncoats_spoil_the_block_of_their_first_strike_and_not_that_of_their_second() {
-    let blocks = times("turncoat", 8);
-    let [before, first, second] = [2, 3, 7].map(|index| blocks[index].p99);
-    assert!(first > 1.5 * before && second < 1.25 * before, "{before}, {first} and {second} ms");
+    assert_none_breaks(SIZES, |&size| {
+        let blocks = times("turncoat", 8, size);
+        let [before, first, second] = [2, 3, 7].map(|index| blocks[index].p99);
+        let holds = first > 1.5 * before && second < 1.25 * before;
+        Vec::from_iter((!holds).then(|| format!("{before}, {first} and {second} ms")))
+    });
 }
 
 /// Open: see `journal/bugs/withholders-stay-in-small-forests.md`.
 #[test]
 #[should_panic(expected = "the second strike took")]
-fn nor_do_they_spoil_a_second_block_in_the_small_forest() {
-    let small = Scenario { block_sizes: vec![1_400_000], ..beside("turncoat", 8) };
-    assert_no_complaint(on_seeds_up_to(12, small), |scenario| {
+fn nor_do_they_spoil_a_second_block_on_other_seeds() {
+    assert_no_complaint(on_seeds_up_to(12, beside("turncoat", 8, SIZES[0])).skip(1), |scenario| {
         let blocks = times_in(scenario);
         let [before, second] = [2, 7].map(|index| blocks[index].p99);
         (second >= 1.25 * before)
@@ -56,11 +65,15 @@ fn nor_do_they_spoil_a_second_block_in_the_small_forest() {
 }
 
 #[test]
-#[ignore = "takes a minute or two of CPU time; .ci/run includes it"]
+#[ignore = "takes a few minutes of CPU time; .ci/run includes it"]
 fn no_cover_keeps_a_withholder_in_the_trees_for_long() {
-    let plain = times("observer", 1)[0].p99;
-    assert_none_breaks(["sly-withholder", "busy-withholder", "lossy-withholder"], |kind| {
-        let mut last = Vec::from_iter(times(kind, 40)[30..].iter().map(|block| block.p99));
+    let covers = ["sly-withholder", "busy-withholder", "lossy-withholder"];
+    let cases = SIZES.into_iter().flat_map(|size| {
+        let plain = times("observer", 1, size)[0].p99;
+        covers.map(|kind| (kind, size, plain))
+    });
+    assert_none_breaks(cases, |&(kind, size, plain)| {
+        let mut last = Vec::from_iter(times(kind, 40, size)[30..].iter().map(|block| block.p99));
         last.sort_by(f64::total_cmp);
         excess(last[last.len() / 2], plain, 1.4)
     });

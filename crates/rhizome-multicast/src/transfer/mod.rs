@@ -63,6 +63,7 @@ use crate::output::Output;
 use crate::score::Observation;
 use crate::slot::{Slot, SlotSet};
 use crate::time::{SAVE_EVERY, ms};
+use crate::trees::Size;
 use crate::uplink::{Outgoing, Queued, Uplink};
 
 /// The block is *ending* once a piece arrives of one of this many last source generations, or of
@@ -621,10 +622,11 @@ impl<B: Backend> Transfer<B> {
             return Some(observations).filter(|observations| !observations.is_empty());
         }
         self.is_marked = true;
-        // In a small mesh, or of a block with few generations, anyone may have to take most from one peer.
+        // In a small mesh, or of a block with few generations or stripes, anyone may have to take most from one peer.
         // So may a pinned peer, which may have no other.
-        let has_choice =
-            self.peers().len() * 3 >= MAX_NEIGHBOURS * 2 && view.block.sources() >= STRIPES;
+        let has_choice = self.peers().len() * 3 >= MAX_NEIGHBOURS * 2
+            && view.block.sources() >= STRIPES
+            && view.block.root().1 == Size::Large;
         let dealt = |slot| self.seeding.as_ref().map_or(0, |seeding| seeding.dealt(slot));
         let lags = self.download.understatements();
         for (slot, neighbour) in view.peer_links() {

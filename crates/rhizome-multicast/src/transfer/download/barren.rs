@@ -12,11 +12,11 @@ use crate::backend::Backend;
 use crate::neighbours::Neighbour;
 use crate::slot::Slot;
 use crate::transfer::view::{DEADLINE, SHORT, View};
-use crate::trees::Size;
 
 /// A block of up to this many generations is *short*.
 const SHORT_BLOCK: usize = 2 * STRIPES;
-/// An honest relay may well lose fewer stripes than this to one failure further up.
+/// An honest relay may well lose fewer stripes than this to one failure further up. In a small forest each generation counts
+/// as one, since a node there has few parents, and a withholder that it spares costs the next block a long pull.
 const FEWEST_STRIPES: usize = 4;
 
 /// The parent of each overdue source generation that parity has replaced. A block that leaves its producer within half
@@ -35,9 +35,8 @@ pub(super) fn outrun_parents<B: Backend>(view: &View<'_, B>, generations: &[Pend
     generations[..sources].iter().enumerate().filter_map(parent).collect()
 }
 
-/// A small block is not judged here. Its forest has several roots to a stripe, and its requests take short cuts.
 fn is_short<B: Backend>(view: &View<'_, B>) -> bool {
-    view.block.sources() <= SHORT_BLOCK && view.block.root().1 == Size::Large
+    view.block.sources() <= SHORT_BLOCK
 }
 
 /// Whether a parent has timed out in several stripes and sent no piece, although nothing was seen to hinder it. It is

@@ -164,11 +164,11 @@ impl<B: Backend> Lateness<'_, B> {
     }
 
     /// A sender is excused until it reports having most of the generation, and again once half has come.
-    /// A backlog on its uplink excuses one that has delivered before. Nothing excuses one that reports no
-    /// generation at all while this node has several.
+    /// A backlog on its uplink excuses one that has delivered before, unless a second copy [is cheap](is_cheap).
+    /// Nothing excuses one that reports no generation at all while this node has several.
     fn excused_until(&self) -> Time {
         let &Lateness { view, generation, pending, request, sender, neighbour } = self;
-        let is_busy = sender.served > 0 && !neighbour.backlog.is_zero();
+        let is_busy = sender.served > 0 && !neighbour.backlog.is_zero() && !is_cheap(view);
         let has_nothing = view.peers.complete(request.sender) + sender.served == 0;
         if has_nothing && view.block.complete() >= FEW {
             Time::ZERO
@@ -183,8 +183,10 @@ impl<B: Backend> Lateness<'_, B> {
     /// try](View::time_for_a_try) with each sender. A relay acts before the nodes that wait for it do.
     fn patience(&self) -> Duration {
         let &Lateness { view, generation, pending, request, neighbour, .. } = self;
-        let is_coming =
-            pending.claimed_at != Time::MAX || view.block.generation(generation).is_half_full();
+        let state = view.block.generation(generation);
+        // Where a second copy is cheap, a sender's word alone is not worth the wait.
+        let is_claimed = pending.claimed_at != Time::MAX && !(is_cheap(view) && state.rank() == 0);
+        let is_coming = is_claimed || state.is_half_full();
         // Queues further up the tree grow for as long as the producer sends.
         let queues = view.seeding_time(view.block.sources()) / PATIENCE;
         let short = if is_coming { SHORT } else { queues.clamp(short(view, neighbour), SHORT) };
