@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
-"""Measures how many MB/s of verified blocks a chain of real relays carries, on loopback at an MTU of 1,500.
+"""Measures how many MB/s of verified blocks real relays carry, on loopback at an MTU of 1,500.
 
     scripts/relays.py target/release/rhizome --relays 4
+    scripts/relays.py target/release/rhizome --relays 3 --cores 8 --mesh
 
-The chain is a producer, the relays and a last node, each pinned only to the next. Each process gets cores of its own
-from those that the script may use: first the relays, and the two ends share the rest. Every node must deliver every
-block with the producer's hash, and the last node's bytes are compared with those that were published.
+A chain is a producer, the relays and a last node, each pinned only to the next. In a mesh the producer and the relays
+are all pinned to each other, so a relay has as many parents as there are relays. Each relay gets cores of its own from
+those that the script may use, and the others share the rest. Every node must deliver every block with the producer's
+hash, and the last node's bytes are compared with those that were published. The last line is the figure.
 """
 
 import argparse
@@ -99,6 +101,10 @@ class Node:
                 )
         return times
 
+    def peak_mib(self) -> int:
+        status = Path(f"/proc/{self.pid}/status").read_text()
+        return int(status.partition("VmHWM:")[2].split()[0]) // 1024
+
 
 def lay_out(options: argparse.Namespace, directory: Path) -> list[Node]:
     """Only the producer has an address in the roster, so pins are the only links."""
@@ -114,7 +120,7 @@ def lay_out(options: argparse.Namespace, directory: Path) -> list[Node]:
     port = random.randrange(20_000, 30_000)
     nodes = [
         Node(directory / f"node-{index}", port + index)
-        for index in range(options.relays + 2)
+        for index in range(options.relays + (1 if options.mesh else 2))
     ]
     (directory / "addresses").write_text(f"127.0.0.1:{port}\n")
     rhizome(
@@ -164,13 +170,16 @@ def lay_out(options: argparse.Namespace, directory: Path) -> list[Node]:
             "publish_copies = 0",
             *options.set,
         ]
-        lines += [pin for other, pin in enumerate(pins) if abs(other - index) == 1]
+        reach = len(nodes) if options.mesh else 1
+        lines += [
+            pin for other, pin in enumerate(pins) if 0 < abs(other - index) <= reach
+        ]
         (node.home / "rhizome.toml").write_text("\n".join(lines))
     return nodes
 
 
-def deal_cores(relays: int, each: int) -> list[list[int]]:
-    """The cores of each node. The script shares the last node's."""
+def deal_cores(relays: int, each: int, is_mesh: bool) -> list[list[int]]:
+    """The cores of each node, and then the script's. It shares those of a chain's last node, or of a mesh's producer."""
     cores = sorted(os.sched_getaffinity(0))
     ends = cores[relays * each :]
     if len(ends) < 2:
@@ -179,10 +188,11 @@ def deal_cores(relays: int, each: int) -> list[list[int]]:
         )
     first, last = (
         (ends, ends)
-        if len(ends) < 8
+        if len(ends) < 8 or is_mesh
         else (ends[: len(ends) // 2], ends[len(ends) // 2 :])
     )
-    return [first, *(cores[relay * each :][:each] for relay in range(relays)), last]
+    own = [cores[relay * each :][:each] for relay in range(relays)]
+    return [first, *own, last] if is_mesh else [first, *own, last, last]
 
 
 class Publisher:
@@ -255,24 +265,29 @@ def measure(options: argparse.Namespace, nodes: list[Node]) -> None:
         latencies = [latency for done in clients for latency in done.result()]
     blocks = len(latencies)
     print(
-        f"{blocks * options.block_size / options.seconds / 1e6:.0f} MB/s in {blocks} blocks;",
-        end=" ",
-    )
-    print(
         f"ms to the last node: median {statistics.median(latencies):.0f}, most {max(latencies):.0f}"
     )
     for node, threads in zip(nodes, spent, strict=True):
         parts = ", ".join(
-            f"{name} {ns / 1e6 / blocks:.1f}" for name, ns in threads.most_common(5)
+            f"{name} {ns / 1e6 / blocks:.1f}" for name, ns in threads.most_common(6)
         )
         cores, each = (
             threads.total() / 1e9 / options.seconds,
             threads.total() / 1e6 / blocks,
         )
-        mbit = node.metrics()["uplink_bits_per_second"] / 1e6
-        print(
-            f"{node.home.name}: sends at {mbit:.0f} Mbit/s, {cores:.2f} cores, {each:.1f} ms a block: {parts}"
+        metrics = node.metrics()
+        mbit = metrics["uplink_bits_per_second"] / 1e6
+        came, went = (
+            metrics[f"datagrams_{way}_total"] / len(nodes[-1].hashes)
+            for way in ("received", "sent")
         )
+        print(
+            f"{node.home.name}: {mbit:.0f} Mbit/s, {cores:.2f} cores, {node.peak_mib()} MiB;",
+            f"a block has {came:.0f} datagrams in, {went:.0f} out, {each:.1f} ms: {parts}",
+        )
+    print(
+        f"{blocks * options.block_size / options.seconds / 1e6:.0f} MB/s in {blocks} blocks"
+    )
 
 
 def main() -> None:
@@ -282,6 +297,7 @@ def main() -> None:
     parser.add_argument("binary")
     parser.add_argument("--relays", type=int, default=1)
     parser.add_argument("--cores", type=int, default=4, help="of each relay")
+    parser.add_argument("--mesh", action="store_true", help="and not a chain")
     parser.add_argument("--block-size", type=int, default=8 << 20)
     parser.add_argument(
         "--in-flight", type=int, default=8, help="blocks on their way at once"
@@ -308,9 +324,8 @@ def main() -> None:
             options,
             Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.dir))),
         )
-        for node, cores in zip(
-            nodes, deal_cores(options.relays, options.cores), strict=True
-        ):
+        *dealt, rest = deal_cores(options.relays, options.cores, options.mesh)
+        for node, cores in zip(nodes, dealt, strict=True):
             os.sched_setaffinity(0, cores)
             log = stack.enter_context((node.home / "log").open("w"))
             command = [options.binary, "run", "--config", node.home / "rhizome.toml"]
@@ -319,6 +334,7 @@ def main() -> None:
             )
             stack.callback(process.kill)
             node.pid = process.pid
+        os.sched_setaffinity(0, rest)
         for node in nodes:
             node.await_ready()
             threading.Thread(target=node.watch, daemon=True).start()
