@@ -7,7 +7,7 @@
 //! - Each transfer is *busy* or [at rest](Transfer::is_at_rest). Whatever lends one for a change makes it busy, so no
 //!   caller has to remember that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rhizome_link::Time;
@@ -22,12 +22,14 @@ use crate::transfer::{Assembly, InFlight, Transfer};
 
 /// Every attempt that is under way.
 pub struct Transfers<B: Backend> {
-    open: BTreeMap<BlockId, Open<B>>,
+    /// In the order of their ids. Each piece searches them several times, which in a tree takes far longer.
+    open: Vec<Open<B>>,
     busy: BTreeSet<BlockId>,
     attempts: u32,
 }
 
 struct Open<B: Backend> {
+    id: BlockId,
     transfer: Box<Transfer<B>>,
     /// Saves each piece a look at the set.
     is_busy: bool,
@@ -36,15 +38,19 @@ struct Open<B: Backend> {
 impl<B: Backend> Open<B> {
     fn stir(&mut self, busy: &mut BTreeSet<BlockId>) -> &mut Transfer<B> {
         if !std::mem::replace(&mut self.is_busy, true) {
-            busy.insert(self.transfer.block().id());
+            busy.insert(self.id);
         }
         &mut self.transfer
     }
 }
 
+fn position<B: Backend>(open: &[Open<B>], id: BlockId) -> Result<usize, usize> {
+    open.binary_search_by_key(&id, |open| open.id)
+}
+
 impl<B: Backend> Default for Transfers<B> {
     fn default() -> Self {
-        Transfers { open: BTreeMap::new(), busy: BTreeSet::new(), attempts: 0 }
+        Transfers { open: Vec::new(), busy: BTreeSet::new(), attempts: 0 }
     }
 }
 
@@ -57,33 +63,38 @@ impl<B: Backend> Transfers<B> {
 
     pub fn insert(&mut self, transfer: Transfer<B>) {
         let id = transfer.block().id();
-        self.open.insert(id, Open { transfer: Box::new(transfer), is_busy: true });
+        let open = Open { id, transfer: Box::new(transfer), is_busy: true };
+        match position(&self.open, id) {
+            Ok(at) => self.open[at] = open,
+            Err(at) => self.open.insert(at, open),
+        }
         self.busy.insert(id);
     }
 
     pub fn remove(&mut self, id: BlockId) -> Option<Box<Transfer<B>>> {
         self.busy.remove(&id);
-        self.open.remove(&id).map(|open| open.transfer)
+        Some(self.open.remove(position(&self.open, id).ok()?).transfer)
     }
 
     /// All transfers, lowest height first.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Transfer<B>> + Clone {
-        self.open.values().map(|open| &*open.transfer)
+        self.open.iter().map(|open| &*open.transfer)
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Transfer<B>> {
-        self.open.values_mut().map(|open| open.stir(&mut self.busy))
+        self.open.iter_mut().map(|open| open.stir(&mut self.busy))
     }
 
     /// All transfers but some that are at rest, lowest height first.
     pub fn busy(&self) -> impl DoubleEndedIterator<Item = &Transfer<B>> + Clone {
-        self.busy.iter().map(|id| &*self.open[id].transfer)
+        self.busy.iter().map(|&id| self.find(id).expect("a busy transfer is open"))
     }
 
     /// Changes each of the [busy](Self::busy) transfers, and lets those rest that then can.
     pub fn visit_busy(&mut self, mut visit: impl FnMut(&mut Transfer<B>)) {
-        self.busy.retain(|id| {
-            let open = self.open.get_mut(id).expect("a busy transfer is open");
+        self.busy.retain(|&id| {
+            let at = position(&self.open, id).expect("a busy transfer is open");
+            let open = &mut self.open[at];
             visit(&mut open.transfer);
             open.is_busy = !open.transfer.is_at_rest();
             open.is_busy
@@ -92,12 +103,12 @@ impl<B: Backend> Transfers<B> {
 
     /// See [`Transfer::record_stall`], which disturbs no rest.
     pub fn record_stall(&mut self, stall: Duration) {
-        self.open.values_mut().for_each(|open| open.transfer.record_stall(stall));
+        self.open.iter_mut().for_each(|open| open.transfer.record_stall(stall));
     }
 
     /// Marks the transfers that are at most this [remote](Assembly::remoteness) as the nearest, which disturbs no rest.
     pub fn set_nearest(&mut self, least: u64) {
-        for Open { transfer, .. } in self.open.values_mut() {
+        for Open { transfer, .. } in self.open.iter_mut() {
             transfer.set_nearest(transfer.block().remoteness() <= least);
         }
     }
@@ -116,24 +127,27 @@ impl<B: Backend> Transfers<B> {
 
     /// Finds an attempt, unless it is over.
     pub fn find(&self, id: BlockId) -> Option<&Transfer<B>> {
-        self.open.get(&id).map(|open| &*open.transfer)
+        Some(&self.open[position(&self.open, id).ok()?].transfer)
     }
 
     pub fn find_mut(&mut self, id: BlockId) -> Option<&mut Transfer<B>> {
-        self.open.get_mut(&id).map(|open| open.stir(&mut self.busy))
+        let at = position(&self.open, id).ok()?;
+        Some(self.open[at].stir(&mut self.busy))
     }
 
     /// The attempts at a height.
     pub fn at(&self, height: Height) -> impl Iterator<Item = &Transfer<B>> + Clone {
-        let ids = BlockId { height, attempt: 0 }..=BlockId { height, attempt: u32::MAX };
-        self.open.range(ids).map(|(_, open)| &*open.transfer)
+        let at_height = self.from(height).iter().take_while(move |open| open.id.height == height);
+        at_height.map(|open| &*open.transfer)
+    }
+
+    fn from(&self, height: Height) -> &[Open<B>] {
+        &self.open[self.open.partition_point(|open| open.id.height < height)..]
     }
 
     /// The attempts at the heights that a piece may be at, lowest first.
     pub fn for_piece(&self, head: PieceHead) -> impl Iterator<Item = &Transfer<B>> + Clone {
-        let open_from = |height| {
-            self.open.range(BlockId { height, attempt: 0 }..).next().map(|(id, _)| id.height)
-        };
+        let open_from = |height| self.from(height).first().map(|open| open.id.height);
         head.heights_among(open_from).flat_map(|height| self.at(height))
     }
 
