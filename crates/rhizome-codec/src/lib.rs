@@ -86,7 +86,7 @@ pub use error::{DecodeError, GeometryError, ParityError, ParseError};
 pub use field::ELEMENT_BYTES;
 pub use format::Format;
 pub use geometry::{GENERATION_PIECES, Geometry, MAX_BLOCK_LEN, MAX_PARITY, MAX_WIDTH};
-pub use kernel::{Kernel, KernelCeiling, UnknownKernel};
+pub use kernel::{Kernel, KernelCeiling, UnknownKernel, prefetch};
 pub use packing::{edit_payload, payload_len};
 pub use parity::{
     Part, Share, join_parts, join_restored, make_parity, parity_part, prepare_parity, restore,

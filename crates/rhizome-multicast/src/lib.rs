@@ -35,6 +35,7 @@ pub mod job;
 // What goes out next.
 pub mod messages;
 mod output;
+mod parcel;
 mod run_buffer;
 mod uplink;
 
@@ -61,6 +62,7 @@ pub use around::Around;
 pub use intake::Listing;
 pub use links::Links;
 pub use output::Report;
+pub use parcel::Parcel;
 pub use uplink::{Outgoing, Transmit};
 
 #[cfg(any(test, feature = "fixtures"))]

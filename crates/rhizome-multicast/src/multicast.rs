@@ -11,6 +11,7 @@
 //! | [`pulls`] | Whom to ask for which block, and in what order |
 //! | [`frames`] | Datagrams, pieces and feedback that have come |
 //! | [`jobs`] | Work for other threads |
+//! | [`parcels`] | Datagrams for another thread to finish |
 //! | [`peers`] | Blame or cut off a peer, and take a new roster |
 //! | [`host`] | What the driver knows of its socket, clock and cores |
 //! | [`votes`] | Votes, and who is about to produce |
@@ -20,10 +21,12 @@ mod frames;
 mod host;
 mod jobs;
 mod own;
+mod parcels;
 mod peers;
 mod pulls;
 mod votes;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -98,6 +101,8 @@ pub struct Multicast<B: Backend> {
     served: Option<(Slot, Queued)>,
     /// A run that was made to share a send, and did not fit. Its packet numbers are set, so it goes next.
     sequel: Option<Outgoing>,
+    /// Runs are being served for [parcels](Self::drain_parcels).
+    serves_bare: bool,
     /// When the next upkeep is due if the node has work, until it is known to have some.
     busy_upkeep: Option<Time>,
 }
@@ -148,6 +153,7 @@ impl<B: Backend> Multicast<B> {
             slack: Slack::default(),
             served: None,
             sequel: None,
+            serves_bare: false,
             busy_upkeep: None,
         };
         multicast.apply_roster(now);
@@ -415,12 +421,17 @@ impl<B: Backend> Multicast<B> {
     ) -> Option<Outgoing> {
         let peer = self.around.neighbours.get(slot)?.id;
         let next_number = self.overlay.next_number(peer) + unsealed as u64;
-        let link = Link { slot, next_number, uplink_bits_per_s: self.around.congestion.run_rate() };
-        let transfer = self.transfers.find_mut(queued.block)?;
+        let uplink_bits_per_s = self.around.congestion.run_rate();
+        let link = Link { slot, next_number, uplink_bits_per_s, is_bare: self.serves_bare };
+        let (transfer, waiting) = (self.transfers.find_mut(queued.block)?, self.out.mixes.len());
         let run = transfer.serve(now, link, queued, &self.around, &mut self.out, &mut self.rng)?;
-        let bytes = run.wire_bytes(self.overlay.way(peer)?.0.remote);
+        let Some((route, _)) = self.overlay.way(peer) else {
+            self.out.mixes.truncate(waiting);
+            return None;
+        };
+        let bytes = run.wire_bytes(route.remote);
         self.out.uplink.record_burst(now, slot, bytes);
-        self.tick.record_pieces(now, run.frames.len() / run.frame_len);
+        self.tick.record_pieces(now, run.count());
         self.served = Some((slot, queued));
         Some(run)
     }
@@ -447,7 +458,7 @@ impl<B: Backend> Multicast<B> {
     fn poll_sequel(&mut self, now: Time, unsealed: &Outgoing) -> Option<Outgoing> {
         let (slot, last) = self.served.take()?;
         let bytes = unsealed.wire_bytes(self.overlay.way(unsealed.peer)?.0.remote);
-        let datagrams = unsealed.frames.len() / unsealed.frame_len;
+        let datagrams = unsealed.count();
         let next = self.out.uplink.peek_sequel(now, slot, last, (datagrams, bytes))?;
         let geometry = self.transfers.find_mut(last.block)?.block().geometry();
         if geometry.pieces(next.generation) != geometry.pieces(last.generation) {
@@ -478,8 +489,19 @@ impl<B: Backend> Multicast<B> {
         }
         // If the path's MTU is too small for a frame, `out` has only its first fragment. The others
         // count against the uplink's pacer when `poll_overlay` gives them.
-        let (to, count) = (to?, outgoing.frames.len() / outgoing.frame_len);
-        let (segment_size, omitted) = (out.len() / count, outgoing.omitted);
+        let segment_size = out.len() / outgoing.count();
+        self.record_sealed(now, outgoing, (to?, first), segment_size)
+    }
+
+    /// Counts frames against the uplink, which go to an address with numbers from the `first` on.
+    fn record_sealed(
+        &mut self,
+        now: Time,
+        outgoing: &Outgoing,
+        (to, first): (SocketAddr, u64),
+        segment_size: usize,
+    ) -> Option<Transmit> {
+        let (count, omitted) = (outgoing.count(), outgoing.omitted);
         let bytes = count * (segment_size + omitted + ip_overhead(to));
         self.out.uplink.record_sent(now, bytes);
         if let Some(slot) = self.around.neighbours.slot_of(outgoing.peer) {

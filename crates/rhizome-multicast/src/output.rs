@@ -11,6 +11,7 @@ use rhizome_wire::names::BlockName;
 use crate::backend::Backend;
 use crate::job::{BlockId, Task};
 use crate::messages::Direct;
+use crate::parcel::Mix;
 use crate::report::{Counters, CutOff, Rates};
 use crate::score::Observation;
 use crate::slot::{Sender, Slot};
@@ -81,6 +82,8 @@ pub enum Report {
 pub struct Output<B: Backend> {
     /// Frames for neighbours.
     pub uplink: Uplink,
+    /// The payloads of the bare frames that have been served and are in no parcel yet, in order.
+    pub mixes: VecDeque<Mix<B>>,
     /// Work for other threads, the most urgent first.
     pub tasks: VecDeque<Task<B>>,
     /// What neighbours were seen to do, for their scores.
@@ -94,6 +97,7 @@ impl<B: Backend> Output<B> {
     pub fn new(uplink: Uplink) -> Self {
         Output {
             uplink,
+            mixes: VecDeque::new(),
             tasks: VecDeque::new(),
             observations: VecDeque::new(),
             reports: VecDeque::new(),

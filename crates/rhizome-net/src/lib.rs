@@ -7,10 +7,12 @@ mod errors;
 mod own;
 mod quiet;
 mod resolver;
+mod sender;
 mod socket;
 
 pub use buffers::SmallBuffers;
 pub use drops::{DropMeter, Drops};
 pub use own::is_own;
 pub use resolver::Resolver;
-pub use socket::{Socket, SocketCounters, reaches};
+pub use sender::{Sender, SocketCounters, reaches};
+pub use socket::Socket;

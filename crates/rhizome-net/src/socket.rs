@@ -6,9 +6,8 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
-use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
-use rhizome_link::{Offload, Route, Sending};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
+use rhizome_link::{Route, Sending};
 use rustix::fs::fstat;
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::net::{AddressFamily, SocketType, sockopt};
@@ -16,48 +15,20 @@ use tracing::warn;
 
 use crate::buffers::{RECEIVE_SLOT, SmallBuffers};
 use crate::drops::{Backlog, DropMeter};
-use crate::errors::ErrorQueue;
 use crate::own::refuse_foreign;
 use crate::quiet::QuietQueue;
-
-/// The most that the kernel joins into one receive, or cuts one send into.
-const MAX_RUN_BYTES: usize = 65_000;
+use crate::sender::{Sender, Shared, SocketCounters};
 
 /// A UDP socket that never blocks.
 pub struct Socket {
-    socket: UdpSocket,
+    socket: Arc<UdpSocket>,
     address: SocketAddr,
-    state: UdpSocketState,
-    /// The most datagrams in one send, as found at the start. `state` lowers its own figure for good at
-    /// any `EINVAL`, which one destination is enough to cause.
-    max_segments: usize,
+    sender: Sender,
     slots: Vec<u8>,
     quiet: Option<QuietQueue>,
-    errors: ErrorQueue,
     backlog: Backlog,
     drops: Arc<DropMeter>,
-    counters: SocketCounters,
-    /// The refused datagrams that are worth a warning.
-    faults: u64,
-}
-
-/// What went through the UDP socket since it was bound.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct SocketCounters {
-    /// Datagrams that the kernel handed over, valid or not.
-    pub datagrams_received: u64,
-    /// Datagrams that the kernel took.
-    pub datagrams_sent: u64,
-    /// Datagrams that the kernel refused: for their size, or for lack of a route or of room in the
-    /// socket or the interface's queue.
-    pub datagrams_refused: u64,
-    /// Replies to unproven sources that were not sent, to keep room in the socket for the links.
-    pub datagrams_withheld: u64,
-}
-
-/// Whether a socket that is bound to `listen` can send to an address of this IP version.
-pub fn reaches(listen: SocketAddr, to: SocketAddr) -> bool {
-    listen.is_ipv4() == to.is_ipv4() || listen.ip() == Ipv6Addr::UNSPECIFIED
+    datagrams_received: u64,
 }
 
 /// Binds `[::]` for both IP versions whatever the system's default is, or `0.0.0.0` on a host
@@ -116,18 +87,16 @@ impl Socket {
         if let Some(small) = SmallBuffers::enlarge(&socket) {
             warn!("{small}");
         }
+        let (address, socket) = (socket.local_addr()?, Arc::new(socket));
         Ok(Self {
-            address: socket.local_addr()?,
+            address,
+            sender: Sender::new(Arc::clone(&socket), address, state),
             quiet: None,
-            errors: ErrorQueue::new(&socket),
             backlog: Backlog::default(),
             drops: Arc::new(DropMeter::new(&[fstat(&socket)?.st_ino])),
             socket,
-            max_segments: state.max_gso_segments(),
-            state,
             slots: vec![0; BATCH_SIZE * RECEIVE_SLOT],
-            counters: SocketCounters::default(),
-            faults: 0,
+            datagrams_received: 0,
         })
     }
 
@@ -150,11 +119,11 @@ impl Socket {
 
     /// Makes the socket send and receive datagrams one by one.
     pub fn disable_offload(&mut self) {
-        self.max_segments = 1;
+        self.sender.max_segments = 1;
         // A kernel that refuses this has no receive offload.
         #[cfg(target_os = "linux")]
         for socket in
-            [&self.socket].into_iter().chain(self.quiet.as_ref().map(|quiet| &quiet.socket))
+            [&*self.socket].into_iter().chain(self.quiet.as_ref().map(|quiet| &quiet.socket))
         {
             let _ = nix::sys::socket::setsockopt(
                 socket,
@@ -166,7 +135,7 @@ impl Socket {
 
     /// Whether a run of datagrams can go to the kernel in one piece.
     pub fn has_offload(&self) -> bool {
-        self.max_segments > 1
+        self.sender.max_segments > 1
     }
 
     /// The address that the socket is bound to.
@@ -176,7 +145,7 @@ impl Socket {
 
     /// Totals since the socket was bound.
     pub fn counters(&self) -> SocketCounters {
-        self.counters
+        SocketCounters { datagrams_received: self.datagrams_received, ..self.sender.counters() }
     }
 
     /// What the kernel has dropped before it was read.
@@ -191,12 +160,13 @@ impl Socket {
         let mut slots: [_; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(slots.next().unwrap_or_default()));
         let mut metas = [RecvMeta::default(); BATCH_SIZE];
-        self.errors.resume(&self.socket);
-        let filled = match self.state.recv((&self.socket).into(), &mut slots, &mut metas) {
+        let Shared { state, errors, .. } = &*self.sender.shared;
+        errors.lock().resume(&self.socket);
+        let filled = match state.recv((&self.socket).into(), &mut slots, &mut metas) {
             Ok(filled) => filled,
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
             // The echo of an earlier send.
-            Err(_) => return self.errors.drain(&self.state, &self.socket),
+            Err(_) => return errors.lock().drain(state, &self.socket),
         };
         let is_empty = filled < BATCH_SIZE;
         let has_more_quiet = self.quiet.as_mut().is_some_and(|quiet| {
@@ -206,7 +176,7 @@ impl Socket {
         let mut hand_over = |meta: &RecvMeta, run: &mut [u8]| {
             let (route, stride) = (route_of(meta, self.address), meta.stride.max(1));
             let count = run.len().div_ceil(stride).max(1);
-            self.counters.datagrams_received += count as u64;
+            self.datagrams_received += count as u64;
             if run.is_empty() {
                 handle(route, meta.timestamp, &mut []);
             }
@@ -229,93 +199,19 @@ impl Socket {
         !is_empty || has_more_quiet
     }
 
-    /// Sends a run of equal datagrams, unless it is expendable and room is short. What the kernel refuses is
-    /// lost, like any other packet. Returns false if the socket's buffer was full for any of them.
+    /// See [`Sender::send`].
     pub fn send(&mut self, sending: &Sending, datagrams: &[u8]) -> bool {
-        let &Sending { route, segment_size, offload, is_expendable } = sending;
-        // Peers are tried at all their addresses, so this is no fault.
-        if !reaches(self.address, route.remote) {
-            return true;
-        }
-        // The kernel holds a datagram for an absent host of its own subnet for 3 s, and charges it to
-        // this socket. Replies go to sources that anyone can forge, so half of the buffer is kept from them.
-        if is_expendable && !self.is_half_empty() {
-            self.counters.datagrams_withheld += datagrams.len().div_ceil(segment_size) as u64;
-            return true;
-        }
-        let most = if offload == Offload::Avoided { 1 } else { self.max_segments };
-        let segments = most.min(MAX_RUN_BYTES / segment_size).max(1);
-        let mut had_room = true;
-        for run in datagrams.chunks(segments * segment_size) {
-            had_room &= self.send_run(sending, run);
-        }
-        had_room
+        self.sender.send(sending, datagrams)
     }
 
-    /// Linux calls a socket writable while half of its send buffer is free.
+    /// See [`Sender::is_half_empty`].
     pub fn is_half_empty(&self) -> bool {
-        let mut watched = [PollFd::new(&self.socket, PollFlags::OUT)];
-        poll(&mut watched, Some(&Timespec::default())).is_err()
-            || watched[0].revents().contains(PollFlags::OUT)
+        self.sender.is_half_empty()
     }
 
-    fn send_run(&mut self, sending: &Sending, contents: &[u8]) -> bool {
-        let &Sending { route, segment_size, offload, .. } = sending;
-        let transmit = Transmit {
-            destination: route.remote,
-            ecn: None,
-            contents,
-            segment_size: Some(segment_size),
-            src_ip: route.local,
-        };
-        let count = contents.len().div_ceil(segment_size) as u64;
-        let sent = self.state.try_send((&self.socket).into(), &transmit);
-        let Err(error) = sent.or_else(|error| self.send_again(transmit, error)) else {
-            self.counters.datagrams_sent += count;
-            return true;
-        };
-        let errno = Errno::from_io_error(&error);
-        let lacks_offload = matches!(errno, Some(Errno::IO | Errno::INVAL)) && count > 1;
-        if lacks_offload && offload == Offload::Allowed {
-            return self.send(&Sending { offload: Offload::Avoided, ..*sending }, contents);
-        }
-        self.counters.datagrams_refused += count;
-        // A link finds out for itself what is too large for the interface, and which route lacks offload.
-        if errno != Some(Errno::MSGSIZE) && !lacks_offload {
-            let before = self.faults;
-            self.faults += count;
-            if before.checked_ilog2() != self.faults.checked_ilog2() {
-                warn!(destination = %route.remote, %error, so_far = self.faults, "the kernel refuses datagrams");
-            }
-        }
-        errno != Some(Errno::WOULDBLOCK)
-    }
-
-    /// Tries again while the error may be that of an earlier datagram, and then without the source address,
-    /// which the host may have lost.
-    #[cold]
-    fn send_again(&mut self, mut transmit: Transmit<'_>, mut error: io::Error) -> io::Result<()> {
-        // A full receive buffer keeps an ICMP error out of the queue, but it fails a call all the same.
-        let mut is_first = true;
-        loop {
-            let errno = Errno::from_io_error(&error);
-            if matches!(errno, Some(Errno::WOULDBLOCK | Errno::NOBUFS)) {
-                return Err(error);
-            }
-            let may_be_earlier =
-                self.errors.drain(&self.state, &self.socket) | std::mem::take(&mut is_first);
-            let may_be_source = matches!(
-                errno,
-                Some(Errno::INVAL | Errno::NETUNREACH | Errno::HOSTUNREACH | Errno::ADDRNOTAVAIL)
-            );
-            if !(may_be_earlier || (may_be_source && transmit.src_ip.take().is_some())) {
-                return Err(error);
-            }
-            match self.state.try_send((&self.socket).into(), &transmit) {
-                Ok(()) => return Ok(()),
-                Err(next) => error = next,
-            }
-        }
+    /// A handle with which another thread can send. It keeps the port bound, and the offload as it is now.
+    pub fn sender(&self) -> Sender {
+        self.sender.clone()
     }
 }
 
@@ -328,6 +224,9 @@ impl AsFd for Socket {
 #[cfg(test)]
 #[cfg(target_os = "linux")]
 mod tests {
+    use rhizome_link::Offload;
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
     use super::*;
 
     const COOKIE: [u8; 33] = [5; 33];
@@ -363,7 +262,7 @@ mod tests {
         let before = next_len(&receiver);
         let receiver = bind();
         sender.send(&run_to(([127, 0, 0, 1], 0).into(), BULK.len()), &run);
-        assert_eq!(sender.counters.datagrams_refused, 10);
+        assert_eq!(sender.counters().datagrams_refused, 10);
         sender.send(&run_to(receiver.address, BULK.len()), &run);
         assert_eq!(next_len(&receiver), before);
     }
@@ -372,12 +271,15 @@ mod tests {
     fn a_run_that_the_kernel_refuses_is_sent_one_by_one_unless_it_is_a_test() {
         let (mut sender, receiver) = (bind(), bind());
         // No kernel takes so many segments.
-        sender.max_segments = 1000;
+        sender.sender.max_segments = 1000;
         sender.send(&run_to(receiver.address, 1), &BULK);
-        assert_eq!((sender.counters.datagrams_sent, sender.counters.datagrams_refused), (1000, 0));
+        assert_eq!(
+            (sender.counters().datagrams_sent, sender.counters().datagrams_refused),
+            (1000, 0)
+        );
         sender.send(&Sending { offload: Offload::Required, ..run_to(receiver.address, 1) }, &BULK);
         assert_eq!(
-            (sender.counters.datagrams_sent, sender.counters.datagrams_refused),
+            (sender.counters().datagrams_sent, sender.counters().datagrams_refused),
             (1000, 1000)
         );
     }
@@ -412,16 +314,19 @@ mod tests {
         let cookie =
             |is_expendable| Sending { is_expendable, ..run_to(receiver.address, COOKIE.len()) };
         sender.send(&cookie(true), &COOKIE);
-        assert_eq!(sender.counters.datagrams_sent, 1);
+        assert_eq!(sender.counters().datagrams_sent, 1);
 
         // A corked datagram is charged to the socket, like one that waits for its host's link address.
         sockopt::set_socket_send_buffer_size(&sender.socket, 40_000).unwrap();
         let more = rustix::net::SendFlags::MORE;
         rustix::net::sendto(&sender.socket, &[0; 50_000], more, &receiver.address).unwrap();
         sender.send(&cookie(true), &COOKIE);
-        assert_eq!((sender.counters.datagrams_sent, sender.counters.datagrams_withheld), (1, 1));
+        assert_eq!(
+            (sender.counters().datagrams_sent, sender.counters().datagrams_withheld),
+            (1, 1)
+        );
         sender.send(&cookie(false), &COOKIE);
-        assert_eq!(sender.counters.datagrams_sent, 2);
+        assert_eq!(sender.counters().datagrams_sent, 2);
     }
 
     #[test]
@@ -456,9 +361,9 @@ mod tests {
     fn datagrams_that_are_empty_or_too_large_are_counted() {
         let (mut sender, mut receiver) = (bind(), bind());
         sender.send(&run_to(receiver.address, 70_000), &[0; 70_000]);
-        assert_eq!(sender.counters.datagrams_refused, 1);
+        assert_eq!(sender.counters().datagrams_refused, 1);
         sender.socket.send_to(&[], receiver.address).unwrap();
-        assert_eq!((arrivals(&mut receiver).len(), receiver.counters.datagrams_received), (1, 1));
+        assert_eq!((arrivals(&mut receiver).len(), receiver.counters().datagrams_received), (1, 1));
     }
 
     #[test]
@@ -473,8 +378,8 @@ mod tests {
             let dropped = receiver.drops.read().unwrap().datagrams;
             assert!(dropped > 0);
             assert_eq!(
-                receiver.counters.datagrams_received + dropped,
-                sender.counters.datagrams_sent
+                receiver.counters().datagrams_received + dropped,
+                sender.counters().datagrams_sent
             );
         }
     }
@@ -493,7 +398,10 @@ mod tests {
             sender.send(&run_to(live.address, 1), &[1]);
             assert_eq!(arrivals(&mut live).len(), 1);
         }
-        assert_eq!((sender.counters.datagrams_sent, sender.counters.datagrams_refused), (4000, 0));
+        assert_eq!(
+            (sender.counters().datagrams_sent, sender.counters().datagrams_refused),
+            (4000, 0)
+        );
         let pending = poll(&mut [PollFd::new(&sender, PollFlags::IN)], Some(&Timespec::default()));
         assert_eq!(pending, Ok(0), "an error would keep the socket's thread from sleeping");
     }

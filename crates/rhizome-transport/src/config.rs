@@ -186,7 +186,7 @@ impl TransportConfig {
 }
 
 /// How many cores the process may use.
-fn cores() -> usize {
+pub(crate) fn cores() -> usize {
     thread::available_parallelism().map_or(1, NonZero::get)
 }
 

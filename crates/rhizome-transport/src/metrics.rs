@@ -69,15 +69,17 @@ struct Snapshot {
 
 impl Snapshot {
     fn of<H: Host>(driver: &Driver<H>) -> Self {
-        let (socket, (worked, jobs_waiting)) = (driver.socket(), driver.workers());
+        let (worked, jobs_waiting) = driver.workers();
+        let socket = driver.socket().counters();
+        let socket_drops = Arc::clone(driver.socket().drops());
         Self {
             status: Status::of(driver),
             peers: Peers::of(driver),
             mesh: driver.mesh.counters().clone(),
             votes: driver.mesh.vote_counters(),
             links: *driver.mesh.overlay().counters(),
-            socket: socket.counters(),
-            socket_drops: Arc::clone(socket.drops()),
+            socket,
+            socket_drops,
             dropped: Dropped::ALL.map(|reason| (reason.name(), driver.mesh.dropped(reason))),
             vitals: driver.vitals().clone(),
             holdings: driver.host.holdings(),

@@ -53,7 +53,7 @@ thread_local! {
 /// of it, and waiting for its cache lines one after another takes longer than the arithmetic.
 /// Ask for a row or two at a time, between other work: the processor drops a longer burst.
 #[inline(always)]
-pub(crate) fn prefetch<T>(values: &[T]) {
+pub fn prefetch<T>(values: &[T]) {
     #[cfg(target_arch = "x86_64")]
     for offset in (0..size_of_val(values)).step_by(64) {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};

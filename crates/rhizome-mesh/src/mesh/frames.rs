@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use rhizome_link::{PeerId, Route, Time};
+use rhizome_link::{Decrypted, PeerId, Route, Time};
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::messages::ReplyPath;
 use rhizome_multicast::{Observation, Outgoing};
@@ -21,6 +21,18 @@ impl<B: Backend> Mesh<B> {
         if let Some((peer, number, payload)) = self.open(now, from, datagram) {
             self.handle_payload(now, peer, number, &payload);
         }
+    }
+
+    /// Like [`handle_datagram`](Mesh::handle_datagram), for what the overlay's keyring has made of a datagram.
+    pub fn handle_decrypted(
+        &mut self,
+        now: Time,
+        from: Route,
+        datagram: &mut [u8],
+        decrypted: Option<Decrypted>,
+    ) {
+        self.multicast.set_decrypted(decrypted);
+        self.handle_datagram(now, from, datagram);
     }
 
     /// Says that every datagram which reached the socket before `at` has been taken in. Call it before

@@ -32,7 +32,7 @@ use rhizome_multicast::job::{Done, Job};
 use rhizome_multicast::multicast::{Multicast, Remembered};
 use rhizome_multicast::time::Timer;
 use rhizome_multicast::transfer::InFlight;
-use rhizome_multicast::{Outgoing, Transmit};
+use rhizome_multicast::{Outgoing, Parcel, Transmit};
 use rhizome_trace::{Decision, Quantity, Stage};
 use rhizome_wire::names::Height;
 
@@ -236,6 +236,12 @@ impl<B: Backend> Mesh<B> {
     /// Replaces the contents of `out` with the next datagrams to send. They are already paced.
     pub fn poll_transmit(&mut self, now: Time, out: &mut Vec<u8>) -> Option<Transmit> {
         self.multicast.poll_transmit(now, out)
+    }
+
+    /// Like calling [`poll_transmit`](Mesh::poll_transmit) until it gives nothing, but other threads can mix and seal the
+    /// pieces. All datagrams must leave in the order given, by either method.
+    pub fn drain_parcels(&mut self, now: Time, send: impl FnMut(Parcel<B>)) {
+        self.multicast.drain_parcels(now, send);
     }
 
     /// The first of the three parts of [`poll_transmit`](Mesh::poll_transmit), for those who want

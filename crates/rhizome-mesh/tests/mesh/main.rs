@@ -4,6 +4,7 @@
 mod beat;
 mod formats;
 mod marks;
+mod parcels;
 mod partial_relays;
 mod replies;
 mod spares;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rhizome_link::{Addresses, Dropped, Lines, PeerId, Time};
+use rhizome_link::{Addresses, Decrypted, Dropped, Lines, PeerId, Time};
 use rhizome_overlay::Overlay;
 
 use super::Multicast;
@@ -38,6 +38,11 @@ impl<B: Backend> Multicast<B> {
     pub fn set_lines(&mut self, lines: Lines) {
         self.overlay.set_lines(lines);
         self.messages.lines = lines;
+    }
+
+    #[inline]
+    pub fn set_decrypted(&mut self, decrypted: Option<Decrypted>) {
+        self.overlay.set_decrypted(decrypted);
     }
 
     pub fn enable_offload(&mut self) {

@@ -863,7 +863,9 @@ impl<B: Backend> Transfer<B> {
             }
         }
         self.offer(now, generation, slot, around, &mut out.uplink);
-        run.map(|run| run.outgoing)
+        let Run { outgoing, mix, .. } = run?;
+        out.mixes.extend(mix);
+        Some(outgoing)
     }
 
     fn offer_to_all(

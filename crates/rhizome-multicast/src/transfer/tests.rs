@@ -227,7 +227,8 @@ impl Node {
     fn send(&mut self) -> usize {
         let (now, mut sent) = (self.now(), 0);
         while let Some((slot, queued)) = self.out.uplink.poll_burst(now) {
-            let link = Link { slot, next_number: 100, uplink_bits_per_s: 1_000_000_000 };
+            let link =
+                Link { slot, next_number: 100, uplink_bits_per_s: 1_000_000_000, is_bare: false };
             let run =
                 self.transfer.serve(now, link, queued, &self.around, &mut self.out, &mut self.rng);
             sent += run.map_or(0, |run| run.frames.len() / run.frame_len);
@@ -811,7 +812,10 @@ fn the_rest_of_a_burst_ends_when_its_rows_are_dropped() {
     node.transfer.exchange_leftovers(node.now(), &node.around, &mut node.out.uplink);
     node.transfer.handle_undecodable(node.now(), 0, &Undecodable::Malformed, &node.around);
 
-    let (now, link) = (node.now(), Link { slot: NEAR, next_number: 0, uplink_bits_per_s: 1 << 30 });
+    let (now, link) = (
+        node.now(),
+        Link { slot: NEAR, next_number: 0, uplink_bits_per_s: 1 << 30, is_bare: false },
+    );
     let (_, queued) = node.out.uplink.poll_burst(now).expect("a burst");
     let run = node.transfer.serve(now, link, queued, &node.around, &mut node.out, &mut node.rng);
     assert!(run.is_none() && node.out.uplink.poll_burst(now).is_none());

@@ -62,14 +62,18 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
+    pub(crate) fn count(&self) -> usize {
+        self.frames.len() / self.frame_len
+    }
+
     /// The length of each frame once it is sealed.
-    fn segment_size(&self) -> usize {
+    pub(crate) fn segment_size(&self) -> usize {
         self.frame_len + if self.class == Class::Control { CONTROL_OVERHEAD } else { BULK_OVERHEAD }
     }
 
     /// The IP bytes that the frames come to.
     pub(crate) fn wire_bytes(&self, to: SocketAddr) -> usize {
-        self.frames.len() / self.frame_len * (self.segment_size() + self.omitted + ip_overhead(to))
+        self.count() * (self.segment_size() + self.omitted + ip_overhead(to))
     }
 }
 

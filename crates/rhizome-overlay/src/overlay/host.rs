@@ -4,7 +4,9 @@
 
 use std::time::Duration;
 
-use rhizome_link::{Addresses, Lines, Mismatch, Offload, PeerId, Route, Time};
+use rhizome_link::{
+    Addresses, Decrypted, Keyring, Lines, Mismatch, Offload, PeerId, Reservation, Route, Time,
+};
 
 use super::Overlay;
 use crate::identity::Identity;
@@ -39,6 +41,28 @@ impl Overlay {
     #[inline]
     pub fn set_left_unread(&mut self, time: Duration) {
         self.endpoint.set_left_unread(time);
+    }
+
+    /// See [`Endpoint::keyring`](rhizome_link::Endpoint::keyring).
+    pub fn keyring(&self) -> Keyring {
+        self.endpoint.keyring()
+    }
+
+    /// See [`Endpoint::set_decrypted`](rhizome_link::Endpoint::set_decrypted).
+    #[inline]
+    pub fn set_decrypted(&mut self, decrypted: Option<Decrypted>) {
+        self.endpoint.set_decrypted(decrypted);
+    }
+
+    /// See [`Endpoint::reserve`](rhizome_link::Endpoint::reserve).
+    pub fn reserve(
+        &mut self,
+        now: Time,
+        peer: PeerId,
+        count: usize,
+        len: usize,
+    ) -> Option<Reservation> {
+        self.endpoint.reserve(now, peer, count, len)
     }
 
     /// When the links' keepalives are next due.

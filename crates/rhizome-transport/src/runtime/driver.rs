@@ -1,11 +1,11 @@
 //! The packet thread: a [`Dispatcher`] with a real clock, socket and workers, and a [`Host`].
 
-use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
+use parking_lot::MutexGuard;
 use rhizome_link::Time;
 use rhizome_mesh::Height;
 use rhizome_mesh::{
@@ -13,15 +13,17 @@ use rhizome_mesh::{
 };
 use rhizome_net::Socket;
 use tokio::sync::oneshot;
-use tracing::{debug, warn};
+use tracing::warn;
 
 use super::clock::{Arrivals, Clock};
 use super::engine::{Engine, Message};
 use super::fetching::Fetching;
+use super::inlet::{Arrival, Left};
 use super::line::Line;
 use super::mailbox::Mailbox;
 use super::network::Network;
 use super::signing::Signing;
+use super::wire::Wire;
 use crate::config::has_spare_cores;
 use crate::reloaded::Succession;
 use crate::sans_io::{Dispatcher, Environment, Outcome, Repeat, Vitals};
@@ -40,7 +42,7 @@ pub struct Driver<H: Host> {
     pub roster_error: Option<String>,
     pub(crate) signing: Signing<Driver<H>>,
     engine: Arc<Engine<Driver<H>>>,
-    socket: Socket,
+    pub(super) wire: Wire,
     pub(super) network: Network,
     clock: Clock,
     arrivals: Arrivals,
@@ -48,8 +50,6 @@ pub struct Driver<H: Host> {
     line: Line<Reply>,
     fetching: Fetching,
     pub(crate) readers: Readers,
-    /// Room for the datagrams that are being sent.
-    out: Vec<u8>,
 }
 
 impl<H: Host> Driver<H> {
@@ -100,8 +100,8 @@ impl<H: Host> Driver<H> {
         self.dispatcher.vitals()
     }
 
-    pub(crate) fn socket(&self) -> &Socket {
-        &self.socket
+    pub(crate) fn socket(&self) -> MutexGuard<'_, Socket> {
+        self.wire.inlet.socket()
     }
 
     /// The time that the workers have spent on jobs, and how many jobs wait for one.
@@ -117,11 +117,8 @@ impl<H: Host> Driver<H> {
         mesh: Mesh,
         host: H,
         signing: Signing<Driver<H>>,
-        mut socket: Socket,
+        socket: Socket,
     ) -> Self {
-        if let Err(error) = socket.add_quiet_queue() {
-            debug!(%error, "every keepalive will wake the packet thread");
-        }
         let mut network = Network::new(socket.address(), engine.packets.clone());
         network.set_contacts(mesh.config());
         Self {
@@ -130,7 +127,7 @@ impl<H: Host> Driver<H> {
             roster_error: None,
             signing,
             engine,
-            socket,
+            wire: Wire::new(socket),
             network,
             clock: Clock::start(),
             arrivals: Arrivals::default(),
@@ -142,7 +139,6 @@ impl<H: Host> Driver<H> {
             line: Line::default(),
             fetching: Fetching::default(),
             readers: Readers::default(),
-            out: Vec::new(),
         }
     }
 
@@ -238,8 +234,8 @@ impl<H: Host> Driver<H> {
             self.mesh.handle_clock(now, unix_time);
             self.network.review(now, &mut self.mesh);
 
-            let more = self.receive(now, unix_time);
-            if !more {
+            let left = self.receive(now, unix_time);
+            if left == Left::Nothing {
                 self.mesh.set_read_through(now);
             }
 
@@ -252,6 +248,7 @@ impl<H: Host> Driver<H> {
                         self.network.handle_resolved(&mut self.mesh, peer, &entry, addresses);
                     }
                     Message::Call(call) => call(&mut self),
+                    Message::Read => {}
                     Message::Stop => return,
                 }
             }
@@ -271,36 +268,39 @@ impl<H: Host> Driver<H> {
                 self.engine.ready.send_replace(());
             }
 
-            if !more {
+            if left != Left::More {
                 self.wait(&mailbox);
             }
         }
     }
 
-    /// Empties the socket, unless it has a backlog. Returns whether more may be waiting.
-    fn receive(&mut self, now: Time, unix_time: Duration) -> bool {
-        let (mut datagrams, mut quiet, mut more, mut reached) = (0, 0, true, now);
+    /// Empties the socket, unless it has a backlog.
+    fn receive(&mut self, now: Time, unix_time: Duration) -> Left {
+        let (mut datagrams, mut quiet, mut left, mut reached) = (0, 0, Left::More, now);
         self.arrivals.compare_clocks(now, unix_time);
         // A call that meets an ICMP error hands nothing over, so the calls have a bound of their own.
         for _ in 0..Allowance::BACKLOG {
             // The thread may have stalled since `now`. A poll must not be answered as of a time before it was sent.
             let mut read_at = None;
-            more = self.socket.receive(|from, arrived, datagram| {
+            left = self.wire.inlet.receive(|Arrival { from, at, decrypted }, datagram| {
                 let read_at = *read_at.get_or_insert_with(|| self.clock.now());
                 datagrams += 1;
                 quiet += usize::from(datagram.first() == Some(&rhizome_link::QUIET));
-                reached = self.arrivals.date(arrived, read_at);
+                reached = self.arrivals.date(at, read_at);
                 self.mesh.set_read_through(reached);
-                self.mesh.handle_datagram(read_at, from, datagram);
+                self.mesh.handle_decrypted(read_at, from, datagram, decrypted);
             });
-            if !more || Allowance::has_read_enough(datagrams, now - reached) {
+            if left != Left::More || Allowance::has_read_enough(datagrams, now - reached) {
                 break;
             }
         }
         // Quiet packets pile up by design. Taken for a stream, they would cost each idle beat a second turn.
         let is_backlog = datagrams >= Allowance::BACKLOG;
         self.dispatcher.found_waiting(now, if is_backlog { datagrams } else { datagrams - quiet });
-        more
+        self.wire.start_threads(&self.engine);
+        self.wire.record_received(reached, datagrams, &self.mesh);
+        self.dispatcher.set_flow(self.wire.has_flow());
+        left
     }
 
     /// Sleeps until there is something to do.
@@ -311,14 +311,13 @@ impl<H: Host> Driver<H> {
         if now < gathering_until {
             mailbox.wait([None; 2], gathering_until - now);
         } else {
-            mailbox.wait([Some(self.socket.as_fd()), self.socket.flooded_queue()], timeout - now);
+            self.wire.inlet.wait(mailbox, timeout - now);
         }
     }
 
     fn split(&mut self) -> (&mut Dispatcher<Reply>, Real<'_, H>) {
-        let Self { dispatcher, engine, signing, mesh, host, socket, out, fetching, clock, .. } =
-            self;
-        (dispatcher, Real { engine, signing, mesh, host, socket, out, fetching, clock: *clock })
+        let Self { dispatcher, engine, signing, mesh, host, wire, fetching, clock, .. } = self;
+        (dispatcher, Real { engine, signing, mesh, host, wire, fetching, clock: *clock })
     }
 }
 
@@ -327,8 +326,7 @@ struct Real<'a, H: Host> {
     signing: &'a Signing<Driver<H>>,
     mesh: &'a mut Mesh,
     host: &'a mut H,
-    socket: &'a mut Socket,
-    out: &'a mut Vec<u8>,
+    wire: &'a mut Wire,
     fetching: &'a mut Fetching,
     clock: Clock,
 }
@@ -351,9 +349,7 @@ impl<H: Host> Environment for Real<'_, H> {
     }
 
     fn transmit(&mut self, now: Time) {
-        while let Some(transmit) = self.mesh.poll_transmit(now, self.out) {
-            self.socket.send(&transmit.sending(), self.out);
-        }
+        self.wire.transmit(now, self.mesh);
     }
 
     fn run(&mut self, job: Job<Ristretto>) -> Done<Ristretto> {

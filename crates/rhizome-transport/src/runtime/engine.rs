@@ -4,8 +4,8 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::thread;
 use std::time::Instant;
+use std::{io, thread};
 
 use parking_lot::Mutex;
 use rhizome_link::{Addresses, PeerId};
@@ -28,6 +28,8 @@ pub(crate) enum Message<D> {
     /// What the names in a peer's entry stand for.
     Resolved(PeerId, MemberAddress, Addresses),
     Call(Call<D>),
+    /// The reader has datagrams.
+    Read,
     Stop,
 }
 
@@ -73,14 +75,34 @@ impl<D: 'static> Engine<D> {
         name: &str,
         work: impl FnOnce() + Send + 'static,
     ) -> Result<(), StartError> {
+        self.try_spawn(name, work).inspect_err(|_| self.end()).map_err(StartError::Threads)
+    }
+
+    /// Like [`spawn`](Self::spawn), but the transport goes on if the thread does not start.
+    pub fn try_spawn(
+        self: &Arc<Self>,
+        name: &str,
+        work: impl FnOnce() + Send + 'static,
+    ) -> io::Result<()> {
         self.threads_running.send_modify(|running| *running += 1);
-        let counted = Counted(Arc::clone(self));
+        let engine = Arc::clone(self);
         let thread = move || {
-            let _counted = counted;
+            let _counted = Counted(engine);
             work();
         };
         let spawned = thread::Builder::new().name(name.to_owned()).spawn(thread);
-        spawned.map(drop).map_err(StartError::Threads)
+        spawned.map(drop).inspect_err(|_| self.count_out())
+    }
+
+    /// Tells all threads to end.
+    fn end(&self) {
+        self.stop();
+        self.jobs.close(|_| false);
+        self.traces.close();
+    }
+
+    fn count_out(&self) {
+        self.threads_running.send_modify(|running| *running -= 1);
     }
 
     pub async fn stopped(&self) {
@@ -133,9 +155,7 @@ struct Counted<D: 'static>(Arc<Engine<D>>);
 
 impl<D: 'static> Drop for Counted<D> {
     fn drop(&mut self) {
-        self.0.stop();
-        self.0.jobs.close(|_| false);
-        self.0.traces.close();
-        self.0.threads_running.send_modify(|running| *running -= 1);
+        self.0.end();
+        self.0.count_out();
     }
 }

@@ -5,13 +5,17 @@ mod clock;
 mod driver;
 mod engine;
 mod fetching;
+mod flow;
+mod inlet;
 mod line;
 mod mailbox;
 mod network;
+mod outlet;
 mod queue;
 mod remote;
 mod signing;
 mod traces;
+mod wire;
 
 pub use self::bound::Bound;
 pub use self::driver::Driver;

@@ -28,6 +28,7 @@ pub struct Dispatcher<R> {
     allowance: Allowance,
     /// `None` on a machine with too few cores to spread the work.
     load: Option<Load>,
+    has_flow: bool,
     publishing: Publishing<R>,
     vitals: Vitals,
 }
@@ -37,6 +38,7 @@ impl<R> Default for Dispatcher<R> {
         Self {
             allowance: Allowance::default(),
             load: None,
+            has_flow: false,
             publishing: Publishing::default(),
             vitals: Vitals::default(),
         }
@@ -55,7 +57,12 @@ impl<R> Dispatcher<R> {
 
     /// Whether the packet thread should leave all that it can to other threads.
     pub fn has_heavy_load(&self) -> bool {
-        self.load.as_ref().is_some_and(Load::is_heavy)
+        self.has_flow || self.load.as_ref().is_some_and(Load::is_heavy)
+    }
+
+    /// Says that the load has been heavy for long, which makes even a second core worth its hand-overs.
+    pub(crate) fn set_flow(&mut self, has_flow: bool) {
+        self.has_flow = has_flow;
     }
 
     pub(crate) fn vitals(&self) -> &Vitals {

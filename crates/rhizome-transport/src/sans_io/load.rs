@@ -6,26 +6,48 @@ use std::time::Duration;
 
 use rhizome_link::Time;
 
-/// About what one thread needs for a datagram, with all its jobs. It is a full datagram's time at 750 Mbit/s.
-const DATAGRAM_TIME: Duration = Duration::from_micros(16);
-/// The load is heavy once one thread would be so far behind.
-const MAX_LAG: Duration = Duration::from_millis(12);
-/// It then counts as heavy for this long, which spans the pause between two blocks of a backlog.
-const LINGER: Duration = Duration::from_millis(100);
+/// When a load is heavy.
+#[derive(Clone, Copy)]
+pub(crate) struct Threshold {
+    /// What a thread is taken to need for a datagram.
+    pub datagram_time: Duration,
+    /// The load is heavy once that thread would be so far behind.
+    pub max_lag: Duration,
+    /// It then counts as heavy for this long, which spans the pause between two blocks of a backlog.
+    pub linger: Duration,
+}
+
+/// About what one thread can take, with all its jobs: full datagrams at 750 Mbit/s.
+const ONE_THREAD: Threshold = Threshold {
+    datagram_time: Duration::from_micros(16),
+    max_lag: Duration::from_millis(12),
+    linger: Duration::from_millis(100),
+};
 
 /// A leaky bucket, which datagrams fill.
-#[derive(Default)]
-pub(super) struct Load {
+pub(crate) struct Load {
+    threshold: Threshold,
     /// When one thread would have finished with the datagrams so far.
     done_at: Time,
     heavy_until: Option<Time>,
 }
 
+impl Default for Load {
+    fn default() -> Self {
+        Self::above(ONE_THREAD)
+    }
+}
+
 impl Load {
+    pub fn above(threshold: Threshold) -> Self {
+        Self { threshold, done_at: Time::ZERO, heavy_until: None }
+    }
+
     pub fn record(&mut self, now: Time, datagrams: usize) {
-        self.done_at = self.done_at.max(now) + DATAGRAM_TIME * datagrams as u32;
-        if self.done_at > now + MAX_LAG {
-            (self.done_at, self.heavy_until) = (now + MAX_LAG, Some(now + LINGER));
+        let Threshold { datagram_time, max_lag, linger } = self.threshold;
+        self.done_at = self.done_at.max(now) + datagram_time * datagrams as u32;
+        if self.done_at > now + max_lag {
+            (self.done_at, self.heavy_until) = (now + max_lag, Some(now + linger));
         }
         self.heavy_until.take_if(|until| *until <= now);
     }

@@ -12,5 +12,6 @@ mod vitals;
 pub use self::calls::{Outcome, Publish, Published, Repeat};
 pub use self::dispatcher::Dispatcher;
 pub use self::environment::Environment;
+pub(crate) use self::load::{Load, Threshold};
 pub use self::signing::{check_height, check_hosted_height, is_covered_by_word};
 pub use self::vitals::Vitals;

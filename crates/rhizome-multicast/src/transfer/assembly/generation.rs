@@ -10,6 +10,7 @@ use rhizome_wire::wire::RankReport;
 
 use crate::backend::{Backend, Shape, Share};
 use crate::job::{Opened, Ticket};
+use crate::parcel::{Mix, Source};
 
 /// The most different copies of one manifest that workers verify at once.
 const MAX_UNVERIFIED_MANIFESTS: usize = 4;
@@ -139,6 +140,16 @@ impl<B: Backend> Generation<B> {
             Content::Decoded(chunk) => B::encode_chunk(chunk, self.shape, drawn, payloads),
             Content::Partial(rows) => B::recode(&rows.verified, drawn, payloads),
         }
+    }
+
+    /// Like [`write_payloads`](Self::write_payloads), for later and for any thread.
+    pub fn mix(&self, drawn: Vec<Combination>) -> Option<Mix<B>> {
+        let source = match &self.content {
+            Content::Empty => return None,
+            Content::Decoded(chunk) => Source::Chunk(chunk.clone()),
+            Content::Partial(rows) => Source::Rows(Arc::clone(&rows.verified)),
+        };
+        Some(Mix { source, shape: self.shape, drawn })
     }
 
     /// Whether a received manifest should go to a worker: no identical copy is being verified, and

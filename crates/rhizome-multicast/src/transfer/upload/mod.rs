@@ -21,7 +21,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
-use rhizome_codec::{Format, GENERATION_PIECES};
+use rhizome_codec::{Format, GENERATION_PIECES, payload_len};
 use rhizome_link::{Class, Time};
 use rhizome_wire::wire::{Advertised, PieceHead};
 
@@ -33,6 +33,7 @@ use super::view::{SHORT, TAIL, View};
 use crate::backend::Backend;
 use crate::job::BlockId;
 use crate::neighbours::Neighbour;
+use crate::parcel::Mix;
 use crate::slot::{PerSlot, Slot};
 use crate::time::in_ms;
 use crate::tiny;
@@ -90,11 +91,14 @@ pub struct Link {
     pub next_number: u64,
     /// The rate for which runs are sized.
     pub uplink_bits_per_s: u64,
+    /// The frames of pieces are *bare*: their payloads count as omitted, and a [`Mix`] makes them later.
+    pub is_bare: bool,
 }
 
 /// Datagrams for one system call: pieces, or else copies of a manifest.
-pub(super) struct Run {
+pub(super) struct Run<B: Backend> {
     pub outgoing: Outgoing,
+    pub mix: Option<Mix<B>>,
     pub pieces: usize,
     /// How many of the pieces were recoded below full rank.
     pub recoded_early: usize,
@@ -331,7 +335,7 @@ impl Upload {
         link: Link,
         queued: Queued,
         rng: &mut impl Rng,
-    ) -> Option<Run> {
+    ) -> Option<Run<B>> {
         let (slot, generation) = (link.slot, queued.generation);
         let neighbour = view.neighbours.get(slot)?;
         let is_requested = view.peers.report(slot, generation).is_requested();
@@ -512,7 +516,7 @@ impl Upload {
         link: Link,
         neighbour: &Neighbour,
         copies: usize,
-    ) -> Option<Run> {
+    ) -> Option<Run<B>> {
         let frame = run::manifest_frame(view.block, generation)?;
         self.launch(view.now, generation, link, copies as u8, true);
         let outgoing = Outgoing {
@@ -522,7 +526,7 @@ impl Upload {
             frames: frame.repeat(copies),
             omitted: B::omitted_from_manifest(view.block.generation(generation).shape()),
         };
-        Some(Run { outgoing, pieces: 0, recoded_early: 0, rows: 0 })
+        Some(Run { outgoing, mix: None, pieces: 0, recoded_early: 0, rows: 0 })
     }
 
     /// Makes the first run of a burst's pieces.
@@ -534,7 +538,7 @@ impl Upload {
         neighbour: &Neighbour,
         Burst { pieces, are_stairs, .. }: Burst,
         rng: &mut impl Rng,
-    ) -> Option<Run> {
+    ) -> Option<Run<B>> {
         let state = view.block.generation(generation);
         // A grant is only this link's share of the receiver's downlink, which can take a short run
         // faster. So runs are sized for twice the granted rate.
@@ -561,7 +565,7 @@ impl Upload {
             last_run: length == pieces && state.chunk().is_some(),
             ..PieceHead::new(shape.format, view.block.id().height, generation as u16, binding)
         };
-        let frames = run::piece_frames(head, state, &drawn)?;
+        let frames = run::piece_frames(head, state, &drawn, link.is_bare)?;
         debug_assert!(view.peers.peers().contains(link.slot), "only peers are sent pieces");
 
         self.launch(view.now, generation, link, drawn.len() as u8, false);
@@ -579,10 +583,15 @@ impl Upload {
             class: Class::Bulk,
             frame_len: frames.len() / drawn.len(),
             frames,
-            omitted: B::omitted_from_piece(state.shape()),
+            omitted: if link.is_bare {
+                payload_len(shape.width)
+            } else {
+                B::omitted_from_piece(shape)
+            },
         };
-        let rows = rhizome_codec::rows_taken(&drawn).count_ones();
-        Some(Run { outgoing, pieces: drawn.len(), recoded_early, rows })
+        let (pieces, rows) = (drawn.len(), rhizome_codec::rows_taken(&drawn).count_ones());
+        let mix = if link.is_bare { state.mix(drawn) } else { None };
+        Some(Run { outgoing, mix, pieces, recoded_early, rows })
     }
 
     /// Whether a peer has had far more than an honest one needs, and has no ration left of a generation.

@@ -33,24 +33,33 @@ pub(super) fn manifest_frame<B: Backend>(
 }
 
 /// Writes the frames of a run. Every coefficient gets as many bits as the largest needs, because a
-/// run's datagrams must be of one size.
+/// run's datagrams must be of one size. [Bare](super::Link::is_bare) frames end before their payloads.
 pub(super) fn piece_frames<B: Backend>(
     head: PieceHead,
     state: &Generation<B>,
     drawn: &[Combination],
+    is_bare: bool,
 ) -> Option<Vec<u8>> {
     let bits = drawn.iter().map(|piece| piece.coefficients.bits()).max()?;
     let shape = state.shape();
     let payload_at = head.encoded_len() + shape.format.coefficients_len(shape.pieces, bits);
+    let write_front = |index: usize, out: &mut Vec<u8>| {
+        let left = (drawn.len() - 1 - index) as u8;
+        Frame::Piece(PieceHead { left, ..head }, &[]).write(out);
+        shape.format.write_coefficients(&drawn[index].coefficients, shape.pieces, bits, out);
+    };
+    if is_bare {
+        let mut fronts = Vec::with_capacity(drawn.len() * payload_at);
+        (0..drawn.len()).for_each(|index| write_front(index, &mut fronts));
+        return Some(fronts);
+    }
     let frame_len = payload_at + payload_len(shape.width) - B::omitted_from_piece(shape);
     let (mut frames, mut front) =
         (run_buffer::take(drawn.len() * frame_len), Vec::with_capacity(payload_at));
     let mut payloads: [&mut [u8]; MAX_DATAGRAMS] = std::array::from_fn(|_| Default::default());
-    for (index, (piece, frame)) in drawn.iter().zip(frames.chunks_mut(frame_len)).enumerate() {
-        let left = (drawn.len() - 1 - index) as u8;
+    for (index, frame) in frames.chunks_mut(frame_len).enumerate() {
         front.clear();
-        Frame::Piece(PieceHead { left, ..head }, &[]).write(&mut front);
-        shape.format.write_coefficients(&piece.coefficients, shape.pieces, bits, &mut front);
+        write_front(index, &mut front);
         frame[..payload_at].copy_from_slice(&front);
         payloads[index] = &mut frame[payload_at..];
     }
