@@ -36,7 +36,7 @@ const MAX_TRAINS: u8 = 10;
 /// So many bytes of blocks, sent or received, earn a train, which then adds under 1 % to them.
 const EARNED_BY: usize = 512 << 20;
 /// No train is faster than this many bit/s, which is about what a relay's packet thread carries. Padding costs its
-/// receiver far less than pieces do, so only blocks may raise the rate further. See `journal/large-blocks.md`.
+/// receiver far less than pieces do, so the rate rises further only where blocks fill it. See `journal/large-blocks.md`.
 const FASTEST: f64 = 2.4e9;
 
 /// What blocks are doing to the uplink.
@@ -189,7 +189,10 @@ impl Probe {
         // A policer's bucket passes a short train at any rate. Once blocks have met a policer, trains
         // make sure only that the rate is not slow.
         let is_policed = limit.bottleneck() == Bottleneck::Policer && self.earned.is_some();
-        let most = limit.ceiling.min(if is_policed { FIRST_GUESS } else { FASTEST });
+        // The receivers of a pressed uplink have taken its rate in pieces, so they can be tried with a step more.
+        let fastest =
+            FASTEST.max(if is_pressed { limit.rate() * (1.0 + SEARCH_STEP) } else { 0.0 });
+        let most = limit.ceiling.min(if is_policed { FIRST_GUESS } else { fastest });
         let has_woken = !is_idle && now - self.due_at > LAPSE;
         let purpose = match self.next {
             Some(Purpose::Guess) => Purpose::Guess,

@@ -460,3 +460,18 @@ fn a_limit_that_a_backlog_to_one_neighbour_keeps_full_finds_the_line() {
     assert_near(found(remembered, |_| {}), 1000.0);
     assert_near(found(Rates::default(), starve), 1000.0);
 }
+
+#[test]
+fn trains_pass_what_a_relay_usually_takes_only_where_a_backlog_fills_the_limit() {
+    let mut node = Node::restarted(f64::INFINITY, None, Rates::default());
+    node.queue = Some((5000.0 * MBIT, Time::ZERO));
+    node.run(10_000, |_| {});
+    assert_near(node.uplink_mbit(), 2400.0);
+    node.run(20_000, |node| {
+        if !node.congestion.wants_padding() {
+            let rate = node.congestion.uplink_rate() as f64;
+            node.send(at(node.ms), 0, Class::Bulk, packets_in_a_step(rate), node.uplink / rate);
+        }
+    });
+    assert!(node.uplink_mbit() > 4000.0, "{}", node.uplink_mbit());
+}
