@@ -79,8 +79,11 @@ impl Store {
 pub(super) fn check_block_formats(ledger: &Ledger) -> Result<(), OpenError> {
     let delivered = ledger.heights().filter_map(|height| ledger.delivered(height));
     let headers = delivered.chain(ledger.unfinished()).chain(ledger.all_inherited());
-    match headers.filter_map(|header| UnknownFormat::of(&header.signed)).max_by_key(|it| it.height)
-    {
+    // Every format has the height in the same place. Bytes that lack it are no header at all.
+    let unknown = headers.filter_map(|header| {
+        UnknownFormat::of(&header.signed).filter(|it| it.height.0 == header.height)
+    });
+    match unknown.max_by_key(|it| it.height) {
         Some(UnknownFormat { number, height, .. }) => {
             Err(OpenError::BlockFormat { number, height: height.0 })
         }

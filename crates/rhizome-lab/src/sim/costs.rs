@@ -151,7 +151,7 @@ impl Kernel {
         };
         match format {
             Format::Dense => dense,
-            Format::Compact => compact,
+            _ => compact,
         }
     }
 

@@ -17,7 +17,7 @@ fn play(scenario: &Scenario, arithmetic: Arithmetic, format: Format, exercised: 
 
 #[test]
 fn compact_blocks_take_fewer_datagrams_and_are_still_recoded_before_they_are_decoded() {
-    let [dense, compact] = Format::ALL.map(|format| {
+    let [dense, compact] = [Format::Dense, Format::Compact].map(|format| {
         play(
             &scenario("nodes = 100\nblocks = 2\nhostile = 0.02"),
             Arithmetic::Hollow,

@@ -56,8 +56,8 @@ fn a_slower_kernel_is_charged_more_and_sparse_pieces_less_with_payloads_or_witho
         check::judge(run.records).cpu_ms_per_block.unwrap().p50
     };
     let kernels = [KernelCeiling::Ifma, KernelCeiling::Avx2, KernelCeiling::Portable];
-    let [dense, compact] =
-        Format::ALL.map(|format| kernels.map(|kernel| cpu_ms(kernel, format, Arithmetic::Hollow)));
+    let [dense, compact] = [Format::Dense, Format::Compact]
+        .map(|format| kernels.map(|kernel| cpu_ms(kernel, format, Arithmetic::Hollow)));
     assert!(dense[0] < dense[1] && dense[1] < dense[2], "{dense:?}");
     assert!(compact[0] < compact[1] && compact[1] < compact[2], "{compact:?}");
     assert!(compact[2] < 0.9 * dense[2], "{compact:?} and {dense:?}");
