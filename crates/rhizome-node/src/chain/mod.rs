@@ -207,6 +207,7 @@ impl Confirmer {
         may_leap: bool,
     ) -> Result<(), PublishError> {
         self.follow_roster(mesh);
+        self.recall.hurry(now);
         mesh.synced(now).map_err(|reason| PublishError::NotReady(reason.into()))?;
         self.readiness().map_err(PublishError::NotReady)?;
         let is_used_up = mesh.is_before_refounding(height)

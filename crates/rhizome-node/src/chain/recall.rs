@@ -24,6 +24,11 @@ use crate::store::Start;
 
 /// At 30 % of random loss each way, one witness leaves so many questions in a row unanswered once in 200 rounds.
 const STEADY_TRIES: u32 = 8;
+/// The pause between questions while a block waits for the rounds. Each round lasts until its slowest witness has been
+/// reached, so under loss the pause is most of its time. This takes a third of a witness's ration.
+const HURRIED_PAUSE: Duration = Duration::from_millis(60);
+/// The hurry lasts this long after a call or an answer, whichever is older. A refused client calls again each second.
+const HURRY_FOR: Duration = Duration::from_secs(2);
 
 pub(super) struct Recall {
     nonce: Nonce,
@@ -41,6 +46,9 @@ pub(super) struct Recall {
     ask_at: Time,
     /// How often the witnesses have been asked in a later round since the last answer.
     unanswered: u32,
+    /// When a client last wanted a block signed, and when a witness in office last answered.
+    called_at: Option<Time>,
+    answered_at: Option<Time>,
 }
 
 impl Recall {
@@ -55,7 +63,14 @@ impl Recall {
             is_over: false,
             ask_at: Time::ZERO,
             unanswered: 0,
+            called_at: None,
+            answered_at: None,
         }
+    }
+
+    /// A client wants a block signed.
+    pub fn hurry(&mut self, now: Time) {
+        self.called_at = Some(now);
     }
 
     /// Whether this node knows which heights it may sign, or that it is outdated.
@@ -149,7 +164,7 @@ impl Recall {
         let used = history.runs.into_iter().chain([1..=history.floor]);
         self.answers.entry(from).or_insert_with(|| used.collect());
         self.starts.handle_vote(from, history.claim.claim);
-        self.unanswered = 0;
+        (self.unanswered, self.answered_at) = (0, Some(now));
         self.conclude(now, mesh, witnesses);
     }
 
@@ -172,7 +187,9 @@ impl Recall {
             return;
         }
         self.unanswered = self.unanswered.saturating_add(self.is_over.into());
-        self.ask_at = now + pause_after(self.unanswered);
+        let is_hurried =
+            self.called_at.min(self.answered_at).is_some_and(|at| now - at < HURRY_FOR);
+        self.ask_at = now + pause_after(self.unanswered, is_hurried);
         self.conclude(now, mesh, witnesses);
         let claim = match self.starts.presented() {
             Some(claim) => claim.sign::<B>(mesh.config()),
@@ -247,9 +264,10 @@ impl Recall {
 
 /// The pause before the next question. Questions that keep going unanswered may be in step with bursts of loss, so
 /// their pauses are then spread by the golden ratio.
-fn pause_after(unanswered: u32) -> Duration {
+fn pause_after(unanswered: u32, is_hurried: bool) -> Duration {
+    let pause = if is_hurried { HURRIED_PAUSE } else { ASK_AGAIN_AFTER };
     if unanswered < STEADY_TRIES {
-        return ASK_AGAIN_AFTER;
+        return pause;
     }
-    ASK_AGAIN_AFTER.mul_f64(1.0 - (f64::from(unanswered) * 0.618_034).fract() / 2.0)
+    pause.mul_f64(1.0 - (f64::from(unanswered) * 0.618_034).fract() / 2.0)
 }
