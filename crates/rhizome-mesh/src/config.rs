@@ -10,6 +10,7 @@ use rhizome_overlay::{
     FinalityError, Identity, MAX_NEIGHBOURS, MemberAddress, NoSchedule, Openness, Pin, PublicKey,
     Roster, Standing, SuccessionError,
 };
+use rhizome_wire::names::Height;
 
 /// A node is ready once it has this many of the newest blocks.
 pub const READY_WINDOW: usize = 64;
@@ -262,6 +263,12 @@ impl Config {
         let mut config = Config { roster, pins, ..self.clone() };
         config.validate()?;
         Ok(config)
+    }
+
+    /// Does the slow part of taking these settings' roster at about this height, for [`Mesh::succeed`](crate::Mesh::succeed).
+    pub fn prepared(self, height: Height) -> Config {
+        let Some(me) = self.roster.id(&self.identity.key()) else { return self };
+        Config { roster: Arc::unwrap_or_clone(self.roster).drawn_for(me, height.0), ..self }
     }
 
     /// Checks the settings, and has the roster give an id to each follower among this node and its

@@ -103,7 +103,7 @@ pub use rhizome_overlay::{
 pub use rhizome_wire::header::{Header, Hub, SignedHeader, Stream, UnknownFormat};
 pub use rhizome_wire::manifest::Manifest;
 pub use rhizome_wire::names::{BlockHash, BlockName, Height};
-pub use rhizome_wire::spans::Span;
+pub use rhizome_wire::spans::{Span, Spans};
 pub use rhizome_wire::wire;
 pub use rhizome_wire::wire::{Binding, DeliveryTimes, MemberReport, SignedReport, Tag};
 pub use view::{MemberView, NetworkView, ReportView, Reports, may_advertise};

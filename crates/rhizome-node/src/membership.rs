@@ -1,19 +1,17 @@
 //! Changing the roster and the pins of a running node.
 
 use std::sync::Arc;
-use std::thread;
 
 use bytes::Bytes;
 use rhizome_mesh::{Pin, Roster, RosterError, SiftedEntry};
 use serde::Deserialize;
-use tokio::sync::oneshot;
 use tracing::error;
 
 use crate::roster_file::{RosterFiles, forget_given_roster};
 use crate::runtime::{Driver, Shared};
-use crate::sans_io::check_reload;
+use crate::sans_io::Standpoint;
 use crate::store::{GivenRoster, SaveError};
-use crate::{ConfigError, Node, ReloadError, Reloaded, RosterSource, Settings, Stopped};
+use crate::{ConfigError, Node, ReloadError, Reloaded, RosterSource, Settings};
 
 /// How a roster is taken.
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -177,7 +175,8 @@ impl Node {
         options: ReloadOptions,
     ) -> Result<Reloaded, ReloadError> {
         let (transport, shared) = (&self.0.transport, Arc::clone(&self.0.shared));
-        let tried = transport.try_peers(roster.clone(), pins.clone()).await?;
+        let roster = roster.map(Arc::new);
+        let tried = transport.change_peers(roster.clone(), pins.clone(), true).await?;
         if let Some(next) = &roster {
             check_number(&self.roster(), next, &given, options)?;
         }
@@ -198,7 +197,7 @@ impl Node {
             }
         }
         let was_judged = roster.is_some();
-        let reloaded = transport.set_peers(roster, pins).await?;
+        let reloaded = transport.change_peers(roster, pins, false).await?;
         if was_judged {
             self.0.shared.packets.tell(|driver| driver.mesh.end_defence());
             self.0.shared.notes.remember_roster(self.roster());
@@ -212,23 +211,26 @@ impl Node {
     /// The checks that a node adds to its transport's.
     async fn check(
         &self,
-        roster: Option<Roster>,
+        roster: Option<Arc<Roster>>,
         pins: Option<Vec<Pin>>,
         may_disown: bool,
     ) -> Result<(), ReloadError> {
-        let check = move |driver: &mut Driver| {
-            let (mesh, ledger) = (&driver.mesh, driver.host.store().ledger());
-            if let Some(roster) = &roster {
-                check_reload(driver.now(), mesh, &ledger, roster, may_disown)?;
-            }
-            let mut next = mesh.config().clone();
-            next.roster = roster.map_or(next.roster, Arc::new);
-            next.pins = pins.unwrap_or(next.pins);
-            Ok::<_, ConfigError>(next)
+        let look = |driver: &mut Driver| {
+            let ledger = Arc::new(driver.host.store().ledger().clone());
+            (Standpoint::of(driver.now(), &driver.mesh), ledger, driver.mesh.config().clone())
         };
-        let next =
-            self.0.transport.ask(check).await.map_err(rhizome_transport::ReloadError::from)??;
-        Ok(crate::confirmability::check(&next, self.0.insists_on_copies)?)
+        let (standpoint, ledger, mut next) =
+            self.0.transport.ask(look).await.map_err(rhizome_transport::ReloadError::from)?;
+        let insists_on_copies = self.0.insists_on_copies;
+        let check = move || {
+            if let Some(roster) = roster {
+                standpoint.check(&ledger, &roster, may_disown)?;
+                next.roster = roster;
+            }
+            next.pins = pins.unwrap_or(next.pins);
+            crate::confirmability::check(&next, insists_on_copies)
+        };
+        Ok(aside(check).await??)
     }
 }
 
@@ -273,16 +275,9 @@ fn refusal(error: SaveError) -> ReloadError {
     }
 }
 
-/// Runs work on a thread of its own. Thousands of keys take a while to check, and the caller's executor has
-/// deliveries to pass on.
+/// Runs work on a thread of its own.
 pub(crate) async fn aside<T: Send + 'static>(
     work: impl FnOnce() -> T + Clone + Send + 'static,
 ) -> Result<T, ReloadError> {
-    let ((reply, answer), work_there) = (oneshot::channel(), work.clone());
-    let thread = thread::Builder::new().name("roster".into());
-    match thread.spawn(move || drop(reply.send(work_there()))) {
-        Ok(_) => answer.await.map_err(|_| rhizome_transport::ReloadError::from(Stopped).into()),
-        // At a limit on threads a pause is better than an old roster.
-        Err(_) => Ok(work()),
-    }
+    Ok(rhizome_transport::aside(work).await.map_err(rhizome_transport::ReloadError::from)?)
 }

@@ -44,6 +44,8 @@ pub use host::{Holdings, Host, Mesh};
 pub use memory::{Event, Events, Memory};
 pub use prometheus_client;
 pub use reloaded::Reloaded;
+#[doc(hidden)]
+pub use reloaded::aside;
 pub use rhizome_mesh::votes::{MAX_COMMITTEE, MAX_VOTE_LEN, Topic, Vote, VoteError};
 pub use rhizome_mesh::{
     Admission, Block, BlockHash, BlockName, ChangeKind, Edit, EpochStatus, Equivocation,

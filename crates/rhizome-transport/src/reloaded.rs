@@ -1,10 +1,16 @@
 //! What a new roster or new pins change.
 
 use std::sync::Arc;
+use std::thread;
 
-use rhizome_mesh::{ChangeKind, Config, Edit, Finality, MemberChange, Roster, Standing};
+use rhizome_mesh::{
+    ChangeKind, Config, Edit, Finality, Height, MemberChange, Pin, Roster, Standing,
+};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use tracing::{info, warn};
+
+use crate::{ReloadError, Stopped, own_entry};
 
 /// What a new roster or new pins changed, or would change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,7 +52,40 @@ pub struct Reloaded {
     pub warnings: Vec<String>,
 }
 
-/// The packet thread's account of a change. The caller's thread compares the rosters, which may be large.
+/// Runs work on a thread of its own. Thousands of keys take a while, and the packet thread and the caller's executor have
+/// blocks to pass on.
+pub async fn aside<T: Send + 'static>(
+    work: impl FnOnce() -> T + Clone + Send + 'static,
+) -> Result<T, Stopped> {
+    let ((reply, answer), work_there) = (oneshot::channel(), work.clone());
+    let thread = thread::Builder::new().name("roster".into());
+    match thread.spawn(move || drop(reply.send(work_there()))) {
+        Ok(_) => {
+            // Whoever drops a large roster last frees it.
+            drop(work);
+            answer.await.or(Err(Stopped))
+        }
+        // At a limit on threads a pause is better than an old roster.
+        Err(_) => Ok(work()),
+    }
+}
+
+/// The settings that follow the `old` at about this height, given a new roster, new pins or both.
+pub(crate) fn successor(
+    old: &Config,
+    next: Option<&Roster>,
+    pins: Option<Vec<Pin>>,
+    height: Height,
+) -> Result<Config, ReloadError> {
+    if let Some(next) = next {
+        own_entry(&old.identity, next)?;
+    }
+    let pins = pins.unwrap_or_else(|| old.pins.clone());
+    Ok(old.succeeded_by(next.unwrap_or(&old.roster), pins)?.prepared(height))
+}
+
+/// The packet thread's account of a change. Another thread compares the rosters, which may be large.
+#[derive(Clone)]
 pub(crate) struct Succession {
     pub old: Arc<Roster>,
     pub new: Config,

@@ -11,6 +11,7 @@ use rhizome_mesh::{
 };
 use tokio::sync::oneshot;
 
+use crate::reloaded::{aside, successor};
 use crate::runtime::Engine;
 use crate::sans_io::{Outcome, Repeat, is_covered_by_word};
 use crate::{
@@ -249,12 +250,7 @@ impl<H: Host> Transport<H> {
         roster: Option<Roster>,
         pins: Option<Vec<Pin>>,
     ) -> Result<Reloaded, ReloadError> {
-        let outcome = self.ask(move |driver| {
-            let outcome = driver.set_peers(roster.as_ref(), pins);
-            driver.roster_error = outcome.as_ref().err().map(ToString::to_string);
-            outcome
-        });
-        Ok(outcome.await??.made())
+        self.change_peers(roster.map(Arc::new), pins, false).await
     }
 
     /// What [`set_peers`](Self::set_peers) would return. Nothing changes.
@@ -263,7 +259,37 @@ impl<H: Host> Transport<H> {
         roster: Option<Roster>,
         pins: Option<Vec<Pin>>,
     ) -> Result<Reloaded, ReloadError> {
-        Ok(self.ask(move |driver| driver.try_peers(roster.as_ref(), pins)).await??.tried())
+        self.change_peers(roster.map(Arc::new), pins, true).await
+    }
+
+    /// [`set_peers`](Self::set_peers), or [`try_peers`](Self::try_peers) if it `is_trial`, without a copy of the roster.
+    #[doc(hidden)]
+    pub async fn change_peers(
+        &self,
+        roster: Option<Arc<Roster>>,
+        pins: Option<Vec<Pin>>,
+        is_trial: bool,
+    ) -> Result<Reloaded, ReloadError> {
+        loop {
+            let (old, height) = self.ask(|driver| driver.peers_in_force()).await?;
+            let (from, roster, pins) = (old.clone(), roster.clone(), pins.clone());
+            let new = match aside(move || successor(&from, roster.as_deref(), pins, height)).await?
+            {
+                Ok(new) => new,
+                Err(error) if is_trial => return Err(error),
+                Err(error) => {
+                    let text = error.to_string();
+                    self.ask(|driver| driver.roster_error = Some(text)).await?;
+                    return Err(error);
+                }
+            };
+            if let Some(change) = self.ask(move |driver| driver.succeed(old, new, is_trial)).await?
+            {
+                return Ok(
+                    aside(move || if is_trial { change.tried() } else { change.made() }).await?
+                );
+            }
+        }
     }
 
     /// Waits until the node has neighbours and has caught up, and its host is ready.

@@ -97,8 +97,13 @@ impl<B: Backend> Mesh<B> {
         next: &Roster,
         pins: Vec<Pin>,
     ) -> Result<usize, ConfigError> {
-        let old = Arc::clone(self.roster());
-        self.config = self.config.succeeded_by(next, pins)?;
+        Ok(self.succeed(now, self.config.succeeded_by(next, pins)?))
+    }
+
+    /// The quick part of [`set_peers`](Self::set_peers). Another thread may have made the `config` by
+    /// [`Config::succeeded_by`] and [`Config::prepared`], but only from the one that is still in force.
+    pub fn succeed(&mut self, now: Time, config: Config) -> usize {
+        let old = std::mem::replace(&mut self.config, config).roster;
         self.multicast.set_peers(now, self.config.settings());
         self.follow_multicast(now);
         self.inventories.handle_roster(&self.config);
@@ -109,15 +114,19 @@ impl<B: Backend> Mesh<B> {
             self.polls.renew(now);
             self.send_polls(now);
         }
-        Ok(disowned)
+        disowned
     }
 
     /// What [`set_peers`](Self::set_peers) would return, with the settings that it would lead to.
     pub fn try_peers(&self, next: &Roster, pins: Vec<Pin>) -> Result<(Config, usize), ConfigError> {
         let config = self.config.succeeded_by(next, pins)?;
-        let headers = self.table.newest_first().map(|entry| entry.header.fields());
-        let disowned = headers.filter(|header| !header.fits(&config.roster)).count();
+        let disowned = self.disowned_by(&config.roster);
         Ok((config, disowned))
+    }
+
+    /// How many of the blocks that this node knows a roster would disown.
+    pub fn disowned_by(&self, next: &Roster) -> usize {
+        self.table.newest_first().filter(|entry| !entry.header.fields().fits(next)).count()
     }
 
     /// Stops [defending](crate::Recovered::defended) any block.

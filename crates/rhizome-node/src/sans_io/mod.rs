@@ -10,6 +10,7 @@ use std::time::Duration;
 
 pub use self::batches::Batch;
 pub use self::requests::{Note, Priority, Request, Requests, Write};
+pub(crate) use self::rosters::Standpoint;
 pub(crate) use self::rosters::check_none_disowned;
 pub use self::rosters::{check_reload, judge_roster};
 pub use self::streams::{Part, StreamCall, Streams};

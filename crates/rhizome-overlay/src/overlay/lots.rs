@@ -9,6 +9,8 @@
 //!
 //! Invariant: both ends of a pair compute the same answers from the roster alone.
 
+use std::sync::Arc;
+
 use rhizome_link::PeerId;
 
 use super::neighbours::MAX_NEIGHBOURS;
@@ -52,6 +54,26 @@ pub fn lot(roster: &Roster, a: PeerId, b: PeerId) -> f32 {
     (word as f64 / u64::MAX as f64 * (roster.public_len() as f64 / POOL_SIZE).max(1.0)) as f32
 }
 
+/// The members that are eligible for a node, each with its lot.
+pub(super) fn pool(roster: &Roster, me: PeerId) -> Vec<(PeerId, f32)> {
+    if let Some((_, pool)) = roster.drawn.pool.as_ref().filter(|(of, _)| *of == me) {
+        return pool.clone();
+    }
+    let peers = roster.ids().filter(|&peer| eligible(roster, me, peer));
+    peers.map(|peer| (peer, lot(roster, me, peer))).collect()
+}
+
+impl Roster {
+    /// Draws the lots that a node needs when it takes this roster at about this height, which then takes it far less
+    /// time. Do not take the roster out of the `Arc` again, except by cloning it.
+    #[doc(hidden)]
+    pub fn drawn_for(mut self, me: PeerId, height: u64) -> Arc<Roster> {
+        self.drawn.wish = Some((self.terms().run_of(height), self.wish(height)));
+        self.drawn.pool = Some((me, pool(&self, me)));
+        Arc::new(self)
+    }
+}
+
 /// Whether producers are so few that a node has at most one as a neighbour, on average.
 pub(super) fn are_producers_few(roster: &Roster) -> bool {
     roster.producers().len() * MAX_NEIGHBOURS <= roster.public_len()
@@ -82,4 +104,43 @@ pub(super) fn preferred(roster: &Roster, producer: PeerId, pool: &[(PeerId, f32)
 /// The lesser of two members' stakes as a multiple of the mean, and at least 1.
 fn pair_weight(roster: &Roster, a: PeerId, b: PeerId) -> f32 {
     roster.relative_stake(a).min(roster.relative_stake(b)).max(1.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use super::*;
+    use crate::{Finality, Identity, Schedule};
+
+    #[test]
+    fn lots_that_are_drawn_beforehand_are_the_same_and_stay_with_their_node_term_and_roster() {
+        let member = |id: u16| {
+            let identity = Identity::from_secret(blake3::hash(&id.to_le_bytes()).into());
+            let address = SocketAddr::from(([127, 0, 0, 1], 1 + id));
+            match id {
+                0 => Member {
+                    last_height: Some(9),
+                    ..Member::producer(&identity, address, 1280).unwrap()
+                },
+                1 => Member {
+                    first_height: Some(10),
+                    ..Member::producer(&identity, address, 1280).unwrap()
+                },
+                _ => Member::relay(&identity, address),
+            }
+        };
+        for count in [5, 400] {
+            let plain =
+                Roster::new("test", 1280, 1, Schedule::Any, (0..count).map(member).collect())
+                    .unwrap();
+            let drawn = plain.clone().drawn_for(PeerId(2), 1);
+            for me in [PeerId(2), PeerId(3)] {
+                assert_eq!(pool(&drawn, me), pool(&plain, me));
+            }
+            assert!(count > 5 || plain.wish(9) != plain.wish(10));
+            assert_eq!([9, 10].map(|at| drawn.wish(at)), [9, 10].map(|at| plain.wish(at)));
+            assert!(Roster::clone(&drawn).with_finality(Finality::Host).wish(1).is_empty());
+        }
+    }
 }

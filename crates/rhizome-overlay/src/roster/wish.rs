@@ -12,7 +12,10 @@ impl Roster {
     /// else the public members, without the producers of other terms. Of more than [`WitnessSet::SEATS`] they are a
     /// public lot. They change only where a [term](Self::terms) begins or ends. Under [`Finality::Host`] there are none.
     pub fn wish(&self, height: u64) -> WitnessSet {
-        seated(self.candidates(height), &self.network_id())
+        match &self.drawn.wish {
+            Some((run, wish)) if *run == self.terms().run_of(height) => wish.clone(),
+            _ => seated(self.candidates(height), &self.network_id()),
+        }
     }
 
     /// The same for all public members, whatever their terms and the producers' lists.

@@ -7,10 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use bytes::Bytes;
 use parking_lot::MutexGuard;
 use rhizome_link::Time;
-use rhizome_mesh::Height;
-use rhizome_mesh::{
-    Allowance, Block, BlockName, Done, Event, Fetched, Job, NoBlock, Pin, Ristretto, Roster,
-};
+use rhizome_mesh::{Allowance, Block, BlockName, Done, Event, Fetched, Job, NoBlock, Ristretto};
+use rhizome_mesh::{Config, Height};
 use rhizome_net::Socket;
 use tokio::sync::oneshot;
 use tracing::warn;
@@ -28,7 +26,7 @@ use crate::config::has_spare_cores;
 use crate::reloaded::Succession;
 use crate::sans_io::{Dispatcher, Environment, Outcome, Repeat, Vitals};
 use crate::votes::Readers;
-use crate::{Host, Mesh, NotReady, Publish, PublishError, ReloadError, SignError, own_entry};
+use crate::{Host, Mesh, NotReady, Publish, PublishError, SignError};
 
 type Reply = oneshot::Sender<Result<Outcome, PublishError>>;
 
@@ -187,40 +185,32 @@ impl<H: Host> Driver<H> {
         self.fetching.begin(self.now(), &mut self.mesh, name)
     }
 
-    /// What [`set_peers`](Self::set_peers) would return.
-    pub(crate) fn try_peers(
-        &self,
-        next: Option<&Roster>,
-        pins: Option<Vec<Pin>>,
-    ) -> Result<Succession, ReloadError> {
-        let (old, pins) = (self.mesh.roster().clone(), self.check_peers(next, pins)?);
-        let (new, disowned) = self.mesh.try_peers(next.unwrap_or(&old), pins)?;
-        Ok(Succession { old, new, disowned, next_height: self.next_height() })
+    /// The settings from which a change begins, and the next height.
+    pub(crate) fn peers_in_force(&self) -> (Config, Height) {
+        (self.mesh.config().clone(), Height(self.next_height()))
     }
 
-    pub(crate) fn set_peers(
+    /// Changes from the `old` settings to the `new`, or only tries that. `None` if the old are no longer in force.
+    pub(crate) fn succeed(
         &mut self,
-        next: Option<&Roster>,
-        pins: Option<Vec<Pin>>,
-    ) -> Result<Succession, ReloadError> {
-        let (old, pins) = (self.mesh.roster().clone(), self.check_peers(next, pins)?);
-        let disowned = self.mesh.set_peers(self.now(), next.unwrap_or(&old), pins)?;
-        let new = self.mesh.config().clone();
-        *self.engine.roster.lock() = new.roster.clone();
-        self.network.set_contacts(&new);
-        Ok(Succession { old, new, disowned, next_height: self.next_height() })
-    }
-
-    /// Checks this node's entry in a new roster, and returns the pins that go with the change.
-    fn check_peers(
-        &self,
-        next: Option<&Roster>,
-        pins: Option<Vec<Pin>>,
-    ) -> Result<Vec<Pin>, ReloadError> {
-        if let Some(next) = next {
-            own_entry(&self.engine.identity, next)?;
+        old: Config,
+        new: Config,
+        is_trial: bool,
+    ) -> Option<Succession> {
+        // Each change makes a new roster, even one of the pins alone.
+        if !Arc::ptr_eq(&old.roster, self.mesh.roster()) {
+            return None;
         }
-        Ok(pins.unwrap_or_else(|| self.mesh.config().pins.clone()))
+        let disowned = if is_trial {
+            self.mesh.disowned_by(&new.roster)
+        } else {
+            let disowned = self.mesh.succeed(self.now(), new.clone());
+            *self.engine.roster.lock() = new.roster.clone();
+            self.network.set_contacts(&new);
+            self.roster_error = None;
+            disowned
+        };
+        Some(Succession { old: old.roster, new, disowned, next_height: self.next_height() })
     }
 
     fn next_height(&self) -> u64 {
@@ -393,7 +383,9 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
-    use crate::{Identity, Member, MemberAddress, Schedule, Transport, TransportConfig};
+    use crate::{
+        Identity, Member, MemberAddress, Pin, Roster, Schedule, Transport, TransportConfig,
+    };
 
     async fn poll_members(node: &Transport) -> Time {
         let begin = |driver: &mut Driver<_>| {

@@ -135,11 +135,8 @@ mod tests {
         let (asked, report) = (Arc::clone(&name_server), Box::new(report_to(packets)));
         let resolver = Resolver::with(Box::new(move |_, _| Ok(vec![*asked.lock()])), report);
         let pins = vec![Pin::of(&sentry, "sentry.test:1".parse::<MemberAddress>().unwrap())];
-        let use_names = move |driver: &mut crate::Driver<_>| {
-            driver.network.resolver = resolver;
-            driver.set_peers(None, Some(pins))
-        };
-        validator.ask(use_names).await.unwrap().unwrap();
+        validator.ask(|driver| driver.network.resolver = resolver).await.unwrap();
+        validator.set_pins(pins).await.unwrap();
 
         for host in [202, 203] {
             *name_server.lock() = at(host);
