@@ -179,6 +179,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [One table of blocks](table.md) | current | |
 | [The mesh in two halves](halves.md) | current | |
 | [Three more crates](crates.md) | current | |
+| [Orders and reports](seam.md) | current | |
 | [Plumbing that stays hand-written](libraries.md) | current | |
 | [Hosts](hosts.md) | current | |
 | [Fewer mechanisms](fewer-mechanisms.md) | partly superseded | [one rule for a timeout](timeouts.md) |

@@ -32,5 +32,5 @@ Time for which a CPU quota throttled a sync was blamed on the disk. A quota stop
 
 | Not mended | Why |
 |---|---|
-| A socket asks for 4 MiB, whatever `rmem_max` allows. | A larger buffer also lets a starved node fall further behind, and that is unmeasured. |
-| `malloc_trim` holds the heap's lock, once in ten minutes. | Another thread would hold the same lock. |
+| A socket asks for 4 MiB, whatever `rmem_max` allows. | A larger buffer also lets a starved node fall further behind, and that is unmeasured. The test machine allows just 4 MiB. |
+| `malloc_trim` holds the heap's lock, once in ten minutes. | Another thread would hold the same lock. With the node's settings, a test program held it for 3, 8 and 21 ms to return 40, 160 and 640 MB, and for at most 0.3 ms with nothing to return. |
