@@ -150,6 +150,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [The packet thread on a beat](beat.md) | current | |
 | [Idling](idling.md) | current | |
 | [Checking stored blocks](scrubbing.md) | current | |
+| [A new roster is prepared off the packet thread](roster-aside.md) | current | |
 | [Live blocks first for the disk, and the validator for the API](disk-and-readers.md) | current | |
 | [Several cores](cores.md) | current | |
 | [Real hosts](real-hosts.md) | current | |
