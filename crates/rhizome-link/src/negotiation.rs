@@ -5,8 +5,6 @@
 //!
 //! A release offers the newest version of the one before, and no older one. So it keeps at most two framings.
 
-use crate::wire::REPORT_LEN;
-
 /// The version that the feature `next-release` adds. A control packet then has its report after its frames.
 const REHEARSED: Option<u8> = if cfg!(feature = "next-release") { Some(15) } else { None };
 
@@ -39,7 +37,7 @@ impl Protocol {
 
     /// The report and the frames of a control packet, unless it is too short.
     #[inline]
-    pub(crate) fn take_apart(self, plain: &[u8]) -> Option<(&[u8; REPORT_LEN], &[u8])> {
+    pub(crate) fn take_apart<const N: usize>(self, plain: &[u8]) -> Option<(&[u8; N], &[u8])> {
         if Some(self.version) == REHEARSED {
             plain.split_last_chunk().map(|(frames, report)| (report, frames))
         } else {

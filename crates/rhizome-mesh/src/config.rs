@@ -167,7 +167,7 @@ impl Config {
         self.usual_blocks_kept() + unentered + witnessed + inherited + self.most_rivals()
     }
 
-    /// The most blocks that are kept because they came by hash, with or without a [place](RIVAL_PLACES).
+    /// The most blocks that are kept because they came by hash, with or without a place.
     pub fn most_rivals(&self) -> usize {
         RIVAL_PLACES + self.usual_blocks_kept()
     }

@@ -21,7 +21,7 @@ impl<B: Backend> Mesh<B> {
         self.settle(now);
     }
 
-    /// Sends another member's host one datagram, which it gets as an [`Event::Message`] unless it is
+    /// Sends another member's host one datagram, which it gets as an [`Event::Message`](crate::Event::Message) unless it is
     /// lost. Any node reaches its neighbours, and a producer reaches every public member. Messages
     /// are rationed at both ends, and those beyond the ration are dropped.
     pub fn send_message(&mut self, now: Time, to: &PublicKey, bytes: &[u8]) {

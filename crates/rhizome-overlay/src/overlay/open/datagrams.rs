@@ -60,7 +60,7 @@ pub enum Reply<'a> {
         len: u32,
         /// The page's number.
         page: u32,
-        /// At most [`PAGE_LEN`] bytes.
+        /// At most `PAGE_LEN` bytes.
         bytes: &'a [u8],
     },
 }
