@@ -87,3 +87,13 @@ Many tests tell a story of a few seconds about what lies beyond the watermark. W
 
 Seed 7 of the histories with a fast chain found a node that returned empty and never fetched 52 young blocks, although it was ready and its pins held them.
 Its position had passed over those heights. Of such heights in an inventory it asked for two windows at most, and backlists serve only what lies below the inventory. Now it asks for all that lie in its tail.
+
+## A neighbour that is still fetching
+
+A block that was missed or found on disk stays young until most neighbours have pruned it. A node read that from their lowest listed heights, but a neighbour that has yet to fetch a height does not list it either.
+So a restarted node beside two emptied ones pruned the last copies of 172 young blocks (simulated, `neighbours_that_have_yet_to_fetch_*` in `control_plane/young_blocks.rs`).
+A bit of the inventory's flags now says that the sender's watermark is below all its heights, and such a neighbour has no say. That costs no byte, and changes a run only where such neighbours decided.
+
+Counting them as holders was the other option. Emptied nodes would then keep each other's watermarks down for two minutes, and put their gaps off.
+
+The lead was seed 0 of the fast chains at `232677db`, in which a node pruned four young blocks at the moment when a cut left it one neighbour, whose judge had been silent. That this was its cause is inferred: later changes reshuffled the seed before it was traced.

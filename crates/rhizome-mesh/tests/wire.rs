@@ -240,7 +240,15 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
             }),
         ),
         ("advert", Frame::Adverts(vec![advert])),
-        ("inventory", Frame::Inventory(Inventory { synced: true, position: None, heights })),
+        (
+            "inventory",
+            Frame::Inventory(Inventory {
+                synced: true,
+                is_filling: false,
+                position: None,
+                heights,
+            }),
+        ),
         (
             "backlist",
             Frame::Backlist(Backlist::fitting(Height(1), [(Height(2), true)].into_iter())),
@@ -540,7 +548,9 @@ fn the_pages_of_a_scattered_backlist_fit_the_smallest_datagram_and_leave_nothing
 #[test]
 fn the_most_scattered_holdings_fit_the_smallest_datagram() {
     let heights = (1..=160u64).rev().map(|i| (Height(i << 56), i % 2 == 0)).collect();
-    let bytes = Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec();
+    let bytes =
+        Frame::Inventory(Inventory { synced: true, is_filling: false, position: None, heights })
+            .to_vec();
     assert!(bytes.len() + rhizome_link::CONTROL_OVERHEAD + 48 <= 1280);
     assert!(Frame::parse(&bytes).is_ok());
 }

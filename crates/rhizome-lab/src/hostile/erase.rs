@@ -51,8 +51,12 @@ impl<B: LabBackend> Tactic<B> for Erase {
         for header in &self.headers {
             scene.send(target, &Frame::Header { age: None, header: header.as_bytes() });
         }
-        let claim =
-            Inventory { synced: true, position: Some(Height(2 * Self::FAR)), heights: Vec::new() };
+        let claim = Inventory {
+            synced: true,
+            is_filling: false,
+            position: Some(Height(2 * Self::FAR)),
+            heights: Vec::new(),
+        };
         (0..3).for_each(|_| scene.send(target, &Frame::Inventory(claim.clone())));
     }
 }

@@ -90,6 +90,7 @@ impl<B: LabBackend> Tactic<B> for Squat {
             let mut frames = adverts(scene, Advertised::Offer { distance: DISTANCE_MS, hops: 8 });
             frames.push(Frame::Inventory(Inventory {
                 synced: true,
+                is_filling: false,
                 position: None,
                 heights: Vec::new(),
             }));

@@ -225,7 +225,8 @@ fn a_network_that_starts_beside_a_producer_of_duds_becomes_ready() {
     for height in (3..=90).step_by(3) {
         net.tell(0..6, height);
         heights.insert(0, (Height(height), true));
-        let inventory = Inventory { synced: true, position: None, heights: heights.clone() };
+        let inventory =
+            Inventory { synced: true, is_filling: false, position: None, heights: heights.clone() };
         for node in [0, 1, 3, 4, 5] {
             net.show(2, node, &net.dud(2, height, 0));
             net.inject(2, node, &Frame::Inventory(inventory.clone()));

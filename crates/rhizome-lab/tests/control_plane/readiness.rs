@@ -118,7 +118,11 @@ fn a_height_that_a_sole_producer_skipped_is_denied_although_a_neighbour_offers_i
     chain(&mut net, 1..=2, 700, &[]);
     chain(&mut net, 5..=5, 700, &[]);
     let heights = (1..=5).rev().map(|height| (Height(height), true)).collect();
-    net.inject(2, 3, &Frame::Inventory(Inventory { synced: true, position: None, heights }));
+    net.inject(
+        2,
+        3,
+        &Frame::Inventory(Inventory { synced: true, is_filling: false, position: None, heights }),
+    );
     net.run(100);
     assert_eq!([3, 4, 5].map(|height| net.get(3, height)), ["404", "404", "200"]);
 }
@@ -142,7 +146,12 @@ fn one_hostile_producer_does_not_keep_its_neighbours_unready() {
         net.inject(
             2,
             7,
-            &Frame::Inventory(Inventory { synced: true, position, heights: heights.clone() }),
+            &Frame::Inventory(Inventory {
+                synced: true,
+                is_filling: false,
+                position,
+                heights: heights.clone(),
+            }),
         );
         net.run_until(2000, |net| {
             ready_ms += u32::from(height > 10 && net.is_ready(7));
@@ -327,7 +336,11 @@ fn beside_a_liar(members: Vec<rhizome_mesh::Member>, ms: u64) -> [&'static str; 
     net.start_all();
     chain(&mut net, [3, 4, 7], 700, &[]);
     let heights = (1..=9).rev().map(|height| (Height(height), true)).collect();
-    net.inject(2, 3, &Frame::Inventory(Inventory { synced: true, position: None, heights }));
+    net.inject(
+        2,
+        3,
+        &Frame::Inventory(Inventory { synced: true, is_filling: false, position: None, heights }),
+    );
     net.run(ms);
     [1, 5, 9].map(|height| net.request(3, height))
 }

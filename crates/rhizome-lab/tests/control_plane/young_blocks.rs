@@ -1,8 +1,9 @@
 //! Blocks that are kept below the window until they are two minutes old.
 
 use std::num::NonZeroU64;
+use std::sync::Arc;
 
-use rhizome_mesh::{Height, Positions, Roster};
+use rhizome_mesh::{Admission, Header, Height, Positions, Roster};
 
 use crate::net::{Net, TURNS, bytes, members, roster};
 use crate::{chain, range};
@@ -129,6 +130,33 @@ fn a_restart_of_every_node_prunes_no_young_block() {
     chain(&mut net, 601..=700, 100, &range(0..5));
     net.run(20_000);
     assert_eq!((net.undelivered(4, 1..=700), floors(&net)), (0, vec![0; 5]));
+}
+
+/// Node 1 has the last copies. Its neighbours have empty disks, and their judges are slow with the older headers.
+#[test]
+fn neighbours_that_have_yet_to_fetch_young_blocks_do_not_pass_for_having_pruned_them() {
+    let mut net = started(4, trusted(4, 2));
+    chain(&mut net, 1..=300, 50, &[]);
+    net.run(2000);
+    let judge_from = |net: &mut Net, lowest: u64| {
+        let judge = move |header: &Header| {
+            if header.height.0 < lowest { Admission::Later } else { Admission::Relay }
+        };
+        (2..4).for_each(|node| net.mesh(node).set_judge(Arc::new(judge)));
+    };
+    net.stop(0);
+    (2..4).for_each(|node| net.wipe(node));
+    (1..4).for_each(|node| net.start(node));
+    judge_from(&mut net, 200);
+    net.run(10_000);
+    assert_eq!((net.undelivered(2, 200..=300), net.undelivered(2, 1..200)), (0, 199));
+    assert_eq!(floors(&net), [0; 4]);
+    judge_from(&mut net, 0);
+    (2..4).for_each(|node| {
+        let now = net.now;
+        net.mesh(node).reconsider_headers(now);
+    });
+    assert!(net.run_until(30_000, |net| (2..4).all(|node| net.undelivered(node, 1..=300) == 0)));
 }
 
 /// A restart makes the node's old blocks look young, but must not put off the gap.

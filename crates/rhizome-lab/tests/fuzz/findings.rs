@@ -154,7 +154,9 @@ fn catches_up_despite(keep_busy: impl Fn(&mut World<Hollow>, &(SignedHeader, Byt
     world.run(1000);
     let baits: Vec<_> = (3..19).rev().map(|it| hostile_block::<Hollow>(it, 16 * MIB)).collect();
     let heights = baits.iter().map(|bait| (bait.0.height(), true)).collect();
-    let offer = Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec();
+    let offer =
+        Frame::Inventory(Inventory { synced: true, is_filling: false, position: None, heights })
+            .to_vec();
 
     world.restart(1, true);
     world.nodes[0].deaf = true;
@@ -193,6 +195,7 @@ fn a_block_that_trickles_does_not_keep_a_starting_node_from_being_ready() {
     let (header, bytes) = hostile_block::<Hollow>(1, 8 * MIB);
     let offer = Frame::Inventory(Inventory {
         synced: true,
+        is_filling: false,
         position: None,
         heights: vec![(Height(1), true)],
     })
@@ -218,6 +221,7 @@ fn a_node_is_not_ready_without_a_block_that_most_neighbours_hold_however_slowly_
         let (header, bytes) = hostile_block::<Hollow>(1, 8 * MIB);
         let offer = Frame::Inventory(Inventory {
             synced: true,
+            is_filling: false,
             position: None,
             heights: vec![(Height(1), true)],
         })
@@ -263,6 +267,7 @@ fn neighbours_that_keep_reconnecting_cannot_keep_a_producer_from_signing() {
     world.restart(0, false);
     let boast = Frame::Inventory(Inventory {
         synced: true,
+        is_filling: false,
         position: None,
         heights: vec![(Height(77), true)],
     })
@@ -322,6 +327,7 @@ fn a_neighbour_that_claims_to_hold_a_lost_block_does_not_silence_its_gap() {
     world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(1, MIB).0));
     let boast = Frame::Inventory(Inventory {
         synced: true,
+        is_filling: false,
         position: None,
         heights: vec![(Height(1), true)],
     })
@@ -351,7 +357,9 @@ fn a_lost_block_is_no_gap_until_the_watermark_passes_it() {
 fn a_liar_that_was_tried_in_vain_does_not_delay_a_try_with_a_new_holder() {
     let mut world = World::<Hollow>::new(128);
     let heights = vec![(Height(1), true)];
-    let offer = Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec();
+    let offer =
+        Frame::Inventory(Inventory { synced: true, is_filling: false, position: None, heights })
+            .to_vec();
     world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(1, MIB).0));
     world.send(0, 1, &offer);
     world.run(40_000);
@@ -364,7 +372,9 @@ fn a_liar_that_was_tried_in_vain_does_not_delay_a_try_with_a_new_holder() {
 #[test]
 fn a_block_is_not_given_up_on_soon_if_its_holder_has_sent_some_nor_ever_if_most_hold_it() {
     let heights = vec![(Height(1), true)];
-    let offer = Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec();
+    let offer =
+        Frame::Inventory(Inventory { synced: true, is_filling: false, position: None, heights })
+            .to_vec();
     for (holders, pieces, for_s) in [(1, 5, 10), (2, 0, 60)] {
         let mut world = World::<Hollow>::new(128);
         let (header, bytes) = hostile_block::<Hollow>(1, MIB);
@@ -397,7 +407,8 @@ fn sign_beside_a_runaway(roster: Roster) {
     world.restart(0, false);
     world.run(3000);
     for (which, position) in [(0, None), (1, Some(Height::ZERO))] {
-        let inventory = Inventory { synced: true, position, heights: Vec::new() };
+        let inventory =
+            Inventory { synced: true, is_filling: false, position, heights: Vec::new() };
         world.send(which, 0, &Frame::Inventory(inventory).to_vec());
     }
     for height in 100..120 {
@@ -418,7 +429,9 @@ fn sign_beside_a_runaway(roster: Roster) {
 fn a_node_that_has_just_lost_its_links_does_not_conclude_that_nobody_has_a_block() {
     let mut world = World::<Hollow>::new(128);
     let heights = vec![(Height(1), true)];
-    let offer = Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec();
+    let offer =
+        Frame::Inventory(Inventory { synced: true, is_filling: false, position: None, heights })
+            .to_vec();
     world.send(0, 1, &frames::live_header(&hostile_block::<Hollow>(1, MIB).0));
     (0..2).for_each(|holder| world.send(holder, 1, &offer));
     world.run(1000);
@@ -476,6 +489,7 @@ fn a_node_is_not_ready_without_a_block_that_was_still_live_when_it_came_back() {
     world.restart(1, false);
     let inventory = Frame::Inventory(Inventory {
         synced: true,
+        is_filling: false,
         position: None,
         heights: vec![(Height(1), true)],
     })
@@ -523,7 +537,13 @@ fn signs_while_behind_on(turn: u64) -> bool {
         world.send(
             0,
             0,
-            &Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec(),
+            &Frame::Inventory(Inventory {
+                synced: true,
+                is_filling: false,
+                position: None,
+                heights,
+            })
+            .to_vec(),
         );
         world.run(100);
     }
@@ -563,8 +583,13 @@ fn a_wiped_producer_among_a_crowd_never_signs_below_the_window_whatever_its_neig
         world.send(0, 0, &Frame::Header { age: None, header: header.as_bytes() }.to_vec());
         world.run(1);
     }
-    let nothing_new =
-        Frame::Inventory(Inventory { synced: true, position: None, heights: vec![] }).to_vec();
+    let nothing_new = Frame::Inventory(Inventory {
+        synced: true,
+        is_filling: false,
+        position: None,
+        heights: vec![],
+    })
+    .to_vec();
     (0..2).for_each(|which| world.send(which, 0, &nothing_new));
     world.run(200);
     let mut signs_if_held_by = |holders: usize| {
@@ -574,7 +599,13 @@ fn a_wiped_producer_among_a_crowd_never_signs_below_the_window_whatever_its_neig
             world.send(
                 which,
                 0,
-                &Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec(),
+                &Frame::Inventory(Inventory {
+                    synced: true,
+                    is_filling: false,
+                    position: None,
+                    heights,
+                })
+                .to_vec(),
             );
         }
         world.check_signing(0, 481)
@@ -617,6 +648,7 @@ fn headers_of_lost_blocks_do_not_make_a_node_ready_without_an_older_block() {
     }
     let inventory = Frame::Inventory(Inventory {
         synced: true,
+        is_filling: false,
         position: None,
         heights: vec![(Height(1), true)],
     })
@@ -704,6 +736,7 @@ fn a_wiped_producer_learns_of_a_block_that_it_signed_far_beyond_its_position() {
     let header = draft::<Hollow>(0, 900, 1000).0.sign::<Hollow>(&IDENTITIES[0]);
     let inventory = Inventory {
         synced: true,
+        is_filling: false,
         position: Some(Height::ZERO),
         heights: vec![(Height(900), true)],
     };

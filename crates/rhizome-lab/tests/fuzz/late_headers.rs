@@ -84,6 +84,7 @@ fn an_attempt_that_was_about_to_be_given_up_starts_afresh_when_the_block_goes_li
         1,
         &Frame::Inventory(Inventory {
             synced: true,
+            is_filling: false,
             position: None,
             heights: vec![(Height(1), true)],
         })
@@ -175,7 +176,8 @@ fn spread_window() -> World<Hollow> {
 
 fn holds_everything() -> Vec<u8> {
     let heights = (1..=4).rev().map(|height| (Height(height), true)).collect();
-    Frame::Inventory(Inventory { synced: true, position: None, heights }).to_vec()
+    Frame::Inventory(Inventory { synced: true, is_filling: false, position: None, heights })
+        .to_vec()
 }
 
 fn publish_fifth(world: &mut World<Hollow>) -> Result<(), PublishError> {

@@ -244,6 +244,7 @@ impl<B: LabBackend> Script<'_, B> {
             heights.into_iter().zip(1..).map(|(height, bit)| (height, held >> bit & 1 == 0));
         Frame::Inventory(Inventory {
             synced: held & 1 == 0,
+            is_filling: held & 4 == 0,
             position: (held & 2 == 0).then_some(Height(u64::from(held) >> 2)),
             heights: heights.collect(),
         })

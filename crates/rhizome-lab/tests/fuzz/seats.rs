@@ -337,7 +337,12 @@ fn a_block_keeps_its_twelve_peers_through_any_number_of_attempts() {
     star.run(5000);
 
     // A false offer starts an attempt that is not live.
-    let offer = Inventory { synced: true, position: None, heights: vec![(Height(1), true)] };
+    let offer = Inventory {
+        synced: true,
+        is_filling: false,
+        position: None,
+        heights: vec![(Height(1), true)],
+    };
     star.send(2, &Frame::Inventory(offer).to_vec());
     star.run(500);
     assert_eq!(star.hub.status().in_memory, 1);
@@ -373,7 +378,12 @@ fn a_block_that_has_stopped_coming_is_taken_from_a_thirteenth_peer() {
     star.swap(3, 13);
     star.run(6000);
 
-    let offer = Inventory { synced: true, position: None, heights: vec![(Height(1), true)] };
+    let offer = Inventory {
+        synced: true,
+        is_filling: false,
+        position: None,
+        heights: vec![(Height(1), true)],
+    };
     star.send(13, &Frame::Inventory(offer).to_vec());
     star.run(200);
     assert!(!star.completes(13, &part, 40), "the twelve are tried first");

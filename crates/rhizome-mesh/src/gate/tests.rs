@@ -289,7 +289,8 @@ fn among_sparse_heights_one_producer_cannot_take_all_the_room_above_the_position
     assert!(node.hear(signed(0, 256), State::Held));
 
     let (heights, position) = (node.table.heights(), Some(Height::MAX));
-    let frame = Frame::Inventory(Inventory { synced: true, position, heights }).to_vec();
+    let frame =
+        Frame::Inventory(Inventory { synced: true, is_filling: false, position, heights }).to_vec();
     assert!(matches!(Frame::parse(&frame), Ok(Frame::Inventory(told)) if told.holds(Height(256))));
 }
 

@@ -339,7 +339,7 @@ impl<B: Backend> Mesh<B> {
         let Mesh { table, inventories, .. } = self;
         let config = &self.config;
         let links = &mut self.multicast.links();
-        inventories.send(now, table.position().get(), table.heights(), links);
+        inventories.send(now, table.position().get(), (table.heights(), table.is_filling()), links);
         let lacking = |slot, inventory: &_| self.gate.lacking(slot, inventory, table, config);
         inventories.request_headers(now, lacking, links);
         self.comparisons.handle_upkeep(now, (table, &self.disputes), links);

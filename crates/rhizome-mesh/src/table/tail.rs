@@ -97,6 +97,12 @@ impl Table {
         self.floor < height && height <= self.entries.edge()
     }
 
+    /// Whether heights below the lowest listed one are open.
+    pub fn is_filling(&self) -> bool {
+        let lowest = self.within(Height::ZERO..=Height::MAX).next();
+        lowest.is_some_and(|entry| self.floor < entry.height().below())
+    }
+
     /// The lowest height that is kept for its youth.
     pub(super) fn young_from(&self) -> Height {
         self.tail.kept_from.unwrap_or(Height::MAX)
@@ -237,7 +243,7 @@ impl Table {
             return is_lacking && inventories.do_most_offer(height);
         }
         // A block that was missed or found on disk is older than its entry, and only the neighbours show by how much.
-        (is_listed && !entry.was_missed) || !inventories.are_most_past(height)
+        (is_listed && !entry.was_missed) || !inventories.have_most_pruned(height)
     }
 
     fn limits(&self) -> Limits {

@@ -22,6 +22,8 @@ const FULL: usize = 224;
 pub struct Inventory {
     /// The sender has learnt from its own neighbours how far the mesh has got.
     pub synced: bool,
+    /// The sender's watermark is below all its heights, so it has not pruned every lower one.
+    pub is_filling: bool,
     /// The position that the sender goes by. It moves no other node's.
     pub position: Option<Height>,
     /// Each height, newest first, and whether the sender holds the whole block.
@@ -31,14 +33,15 @@ pub struct Inventory {
 impl Inventory {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<Inventory, Malformed> {
         let flags = rest.try_get_u8()?;
-        let synced = flags & 1 != 0;
+        let (synced, is_filling) = (flags & 1 != 0, flags & 4 != 0);
         let position = (flags & 2 != 0).then(|| rest.try_get_u64().map(Height)).transpose()?;
-        Ok(Inventory { synced, position, heights: parse_runs(rest)? })
+        Ok(Inventory { synced, is_filling, position, heights: parse_runs(rest)? })
     }
 
     /// The oldest heights are left out if they are too scattered for one frame.
     pub(super) fn write(&self, out: &mut Vec<u8>) {
-        out.put_u8(u8::from(self.synced) | u8::from(self.position.is_some()) << 1);
+        let flags = [self.synced, self.position.is_some(), self.is_filling].map(u8::from);
+        out.put_u8(flags[0] | flags[1] << 1 | flags[2] << 2);
         if let Some(position) = self.position {
             out.put_u64(position.0);
         }
