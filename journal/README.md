@@ -57,6 +57,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Unasked pieces](unasked-pieces.md) | current | |
 | [Sentries and followers](pins.md) | partly superseded | [votes and changing validators](votes.md) |
 | [Stake in the overlay and the trees](stake-overlay.md) | current | |
+| [The view of the network](view.md) | current | |
 
 ## How fast may a node send?
 

@@ -96,6 +96,10 @@ Distances and loads cannot be checked, and honest nodes pass them on. This is th
 | Kind | What it does | What the node does |
 |---|---|---|
 | `glutton` | Requests all of every block from everyone, live and stored, and never admits to a piece. | Serves it last once it has had two generations three times over, and then by ration. After three such blocks it replaces it, and refuses it for twice as long each time. Rations disk reads and replies. |
+| `chatterer` | Signs 50 reports of itself a second, and another for each neighbour. | Verifies only those that it has asked for: a burst of 8, then four in a period. |
+| `aimer` | The same, and advertises ever other ports of its target's host. | Sends 24 tests and then one in 10 s, and uses no address that has not answered. |
+| `censor` | Offers newer reports of all members as urgent, and sends only old ones with false ages. | Asks another neighbour after 0.5 s. |
+| `report-forger` | Offers newer reports of all members, and signs them itself. | Cuts it off at the first. |
 | `beggar` | Asks for every manifest of the newest block, over and over. | Sends only four copies ahead of pieces, and counts 32 as a wasted generation. |
 | `clogger` | Has a node relay blocks of its own making, and sends valid pieces that each need other generators. | Gives senders and blocks their batches in turn. Keeps two transfers for its offers of a block, and none that is not requested. |
 | `lodger` | Has a node open empty blocks under its accomplices' keys. Only the simulator shares keys. | Rations such transfers, and counts them all as one producer's when memory is full. |

@@ -516,7 +516,7 @@ fn a_manifest_holds_only_for_its_own_header_and_generation() {
 #[test]
 fn whatever_parses_is_written_back_with_the_same_meaning() {
     let mut rng = SmallRng::seed_from_u64(1);
-    for (_, bytes) in [vectors(), epoch_vectors()].concat() {
+    for (_, bytes) in [vectors(), epoch_vectors(), optional_vectors()].concat() {
         for _ in 0..20_000 {
             let mut mangled = bytes[..rng.random_range(1..=bytes.len())].to_vec();
             let at = rng.random_range(0..mangled.len());

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use rhizome_lab::sim::Hollow;
 use rhizome_mesh::wire::{AgedReport, Frame, Lane, ReportList};
 use rhizome_mesh::{
-    Height, MemberAddress, MemberReport, NetworkView, Outgoing, PublicKey, ReportView, Time,
+    Height, MemberAddress, MemberReport, NetworkView, Outgoing, PeerId, PublicKey, ReportView, Time,
 };
 
 use crate::net::{Meddler, Net, TURNS, address, identity, members, pin, roster};
@@ -50,10 +50,7 @@ fn spreads(
 
 fn whereabouts(net: &Net, at: usize, of: usize) -> Vec<SocketAddr> {
     let mesh = net.nodes[at].mesh.as_ref().expect("a running node");
-    mesh.overlay()
-        .addresses(mesh.roster().id(&identity(of).key()).expect("a peer"))
-        .iter()
-        .collect()
+    mesh.overlay().addresses(PeerId(of as u32)).iter().collect()
 }
 
 /// The same port on another host.
@@ -145,6 +142,7 @@ fn a_moved_member_is_found_at_its_new_address_by_late_starters_too_and_at_the_ol
 
 #[test]
 fn an_address_that_does_not_answer_is_never_used_and_draws_few_datagrams() {
+    const COUNT: usize = 8;
     let mut net = started(COUNT, 0.0);
     // Each restart brings another victim, and a round of challenges if the ration allows.
     for host in 1..=6 {
@@ -157,6 +155,37 @@ fn an_address_that_does_not_answer_is_never_used_and_draws_few_datagrams() {
     assert_eq!((advertised, proven), (vec![elsewhere(5, 6)], vec![]));
     let from_each = net.misdirected / (COUNT - 1);
     assert!((12..=30).contains(&from_each), "{from_each}");
+}
+
+#[test]
+fn an_address_that_is_out_of_reach_does_not_use_up_the_challenges_of_the_others() {
+    let (mut net, dead) = (started(8, 0.0), elsewhere(5, 9));
+    for host in 1..=2 {
+        let new = elsewhere(5, host);
+        net.stop(5);
+        net.nodes[5].moved_to = Some(new);
+        net.nodes[5].config.advertise = Some(format!("{dead},{new}").parse().unwrap());
+        net.start(5);
+        assert!(spreads(&mut net, 5, 0..5, |net, node| whereabouts(net, node, 5) == [new]));
+        net.run(60_000);
+    }
+}
+
+#[test]
+fn the_first_vote_to_a_member_that_has_moved_need_not_seek_it() {
+    let mut net = started(COUNT, 0.0);
+    let arrive_within = |net: &mut Net, ms| {
+        let (now, to, topic) = (net.now, identity(5).key(), "votes".parse().unwrap());
+        for node in (0..COUNT).filter(|&node| node != 5) {
+            net.mesh(node).send_vote(now, Some(&to), &topic, b"yes").unwrap();
+        }
+        net.run(ms);
+        std::iter::from_fn(|| net.mesh(5).poll_vote()).count()
+    };
+    assert_eq!(arrive_within(&mut net, 1000), COUNT - 1);
+    restart_at(&mut net, 5, Some(elsewhere(5, 1)), Some(elsewhere(5, 1)));
+    net.run(5000);
+    assert_eq!(arrive_within(&mut net, 200), COUNT - 1);
 }
 
 #[test]

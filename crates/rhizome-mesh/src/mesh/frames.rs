@@ -102,7 +102,7 @@ impl<B: Backend> Mesh<B> {
             Frame::AddressTest(token) => {
                 self.multicast.answer(now, from, &Frame::AddressProof(token))
             }
-            Frame::AddressProof(token) => self.handle_address_proof(peer, token),
+            Frame::AddressProof(token) => self.handle_address_proof(now, peer, token),
             Frame::Canvass(canvass) => self.handle_canvass(now, from, &canvass),
             Frame::Tallies(tallies) => self.handle_tallies(now, peer, tallies),
             Frame::NamesRequest(request) => {

@@ -108,7 +108,7 @@ impl<B: Backend> Mesh<B> {
         self.follow_multicast(now);
         self.inventories.handle_roster(&self.config);
         self.view.handle_roster(&old, &self.config.roster);
-        self.follow_moves();
+        self.follow_moves(now);
         let disowned = self.apply_roster(now);
         if self.epochs.status().is_some_and(|epoch| epoch.is_changing) {
             self.polls.renew(now);

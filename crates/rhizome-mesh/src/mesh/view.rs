@@ -26,7 +26,7 @@ impl<B: Backend> Mesh<B> {
 
     /// Takes the IP addresses of [`Config::advertise`](crate::Config::advertise) for this node's own.
     pub(super) fn set_own_addresses(&mut self, addresses: Addresses) {
-        self.multicast.set_advertised(self.multicast.around().me, addresses);
+        self.multicast.set_advertised(Time::ZERO, self.multicast.around().me, addresses);
     }
 
     /// Says how long the newest few blocks took from their producers to this node's host, for its reports.
@@ -68,7 +68,7 @@ impl<B: Backend> Mesh<B> {
         for (member, address, token) in self.view.poll_challenges(now) {
             self.multicast.ask_only_at((member, address), &Frame::AddressTest(token));
         }
-        self.follow_moves();
+        self.follow_moves(now);
     }
 
     /// Takes in a request for reports, a list of them, or the reports themselves.
@@ -92,14 +92,14 @@ impl<B: Backend> Mesh<B> {
         }
     }
 
-    pub(super) fn handle_address_proof(&mut self, member: PeerId, token: u64) {
+    pub(super) fn handle_address_proof(&mut self, now: Time, member: PeerId, token: u64) {
         self.view.handle_response(member, token);
-        self.follow_moves();
+        self.follow_moves(now);
     }
 
-    pub(super) fn follow_moves(&mut self) {
+    pub(super) fn follow_moves(&mut self, now: Time) {
         while let Some((member, addresses)) = self.view.poll_moved() {
-            self.multicast.set_advertised(member, addresses);
+            self.multicast.set_advertised(now, member, addresses);
         }
     }
 }

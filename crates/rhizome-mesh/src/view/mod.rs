@@ -103,7 +103,11 @@ impl View {
             let is_same = |id| old.member(id).address == new.member(id).address;
             if !is_same(member) || !is_same(self.me) {
                 self.moves.forget(member);
-                self.moves.handle_report(member, held.report.fields().advertised, (self.me, new));
+                self.moves.handle_report(
+                    member,
+                    (held.report.fields().advertised, true),
+                    (self.me, new),
+                );
             }
         }
         self.moves.retain(|member| new.standing(member) == Standing::Public);
@@ -186,8 +190,10 @@ impl View {
             if !aged.report.is_signed::<S>(&roster.network_id()) {
                 return Err(Forged);
             }
+            let last = self.log.get(member).map(|held| own::process(held.serial));
             self.log.insert(now, member, aged, period(roster));
-            self.moves.handle_report(member, advertised, (self.me, roster));
+            let has_restarted = last != Some(own::process(serial));
+            self.moves.handle_report(member, (advertised, has_restarted), (self.me, roster));
         }
         Ok(())
     }

@@ -53,29 +53,36 @@ impl Moves {
         Moves { movers: BTreeMap::new(), moved: BTreeSet::new(), tokens }
     }
 
-    /// Begins a round of challenges for each address in a member's new report.
+    /// Begins a round of challenges for each address in a member's new report. An address that has never answered gets
+    /// another round only if the member `has_restarted`, or it would use up the ration of those that can answer.
     pub fn handle_report(
         &mut self,
         member: PeerId,
-        advertised: Addresses,
+        (advertised, has_restarted): (Addresses, bool),
         (me, roster): (PeerId, &Roster),
     ) {
         let are_public = [me, member].map(|id| roster.standing(id)) == [Standing::Public; 2];
         let listed = &roster.member(member).address;
         let is_usable = |&to: &SocketAddr| are_public && member != me && may_advertise(listed, to);
-        let (usable, proven) = (advertised.iter().filter(is_usable), self.proven(member));
-        let claims = Vec::from_iter(usable.map(|address| {
-            let (mut token, is_proven) = ([0; 8], proven.contains(address));
-            self.tokens.fill(&mut token);
-            let token = Some(u64::from_le_bytes(token));
-            Claim { address, is_proven, token, tries: 0, try_at: Time::ZERO }
-        }));
-        if claims.is_empty() {
+        let (usable, proven) =
+            (Vec::from_iter(advertised.iter().filter(is_usable)), self.proven(member));
+        if usable.is_empty() {
             return self.forget(member);
         }
         let in_vain = Budget::new(IN_VAIN_EVERY, 2 * QUICK_TRIES);
-        self.movers.entry(member).or_insert(Mover { claims: Vec::new(), in_vain }).claims = claims;
-        if self.proven(member) != proven {
+        let Mover { claims, .. } =
+            self.movers.entry(member).or_insert(Mover { claims: Vec::new(), in_vain });
+        claims
+            .retain(|claim| usable.contains(&claim.address) && !claim.is_proven && !has_restarted);
+        for address in usable {
+            if claims.iter().all(|claim| claim.address != address) {
+                let (mut token, is_proven) = ([0; 8], proven.contains(address));
+                self.tokens.fill(&mut token);
+                let token = Some(u64::from_le_bytes(token));
+                claims.push(Claim { address, is_proven, token, tries: 0, try_at: Time::ZERO });
+            }
+        }
+        if !proven.iter().all(|address| advertised.contains(address)) {
             self.moved.insert(member);
         }
     }
@@ -96,6 +103,7 @@ impl Moves {
     pub fn poll_challenges(&mut self, now: Time) -> Vec<(PeerId, SocketAddr, u64)> {
         let mut challenges = Vec::new();
         for (&member, Mover { claims, in_vain }) in &mut self.movers {
+            claims.sort_by_key(|claim| claim.tries);
             for claim in claims.iter_mut().filter(|claim| claim.try_at <= now) {
                 let Some(token) = claim.token else { continue };
                 if claim.is_proven && claim.tries >= QUICK_TRIES {

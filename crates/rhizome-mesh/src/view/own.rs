@@ -80,6 +80,11 @@ impl Own {
     }
 }
 
+/// The part of a serial number that stays the same until the member restarts.
+pub(super) fn process(serial: u64) -> u64 {
+    serial % (1 << RANDOM_BITS)
+}
+
 /// Whether a quarter of a member's newest blocks were late, and more than one.
 pub(super) fn is_late(times: DeliveryTimes) -> bool {
     times.late > 1 && times.late >= times.blocks / 4

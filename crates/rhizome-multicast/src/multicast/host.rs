@@ -27,7 +27,8 @@ impl<B: Backend> Multicast<B> {
     }
 
     /// See [`Overlay::set_advertised`].
-    pub fn set_advertised(&mut self, peer: PeerId, addresses: Addresses) {
+    pub fn set_advertised(&mut self, now: Time, peer: PeerId, addresses: Addresses) {
+        self.votes.handle_move(now, peer, addresses);
         self.overlay.set_advertised(peer, addresses);
     }
 

@@ -221,6 +221,11 @@ impl Votes {
         reply
     }
 
+    /// Says where a member that has moved has just answered, so that no vote has to seek it first.
+    pub fn handle_move(&mut self, now: Time, member: PeerId, answered: rhizome_link::Addresses) {
+        self.ways.record_move(now, member, answered);
+    }
+
     pub fn poll_vote(&mut self) -> Option<Vote> {
         self.arrived.pop_front()
     }

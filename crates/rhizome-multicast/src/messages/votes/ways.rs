@@ -179,6 +179,13 @@ impl Ways {
         self.whereabouts(from).record_source(now, route, len);
     }
 
+    /// See [`Whereabouts::record_move`].
+    pub fn record_move(&mut self, now: Time, of: PeerId, answered: Addresses) {
+        if let Some(hop) = self.hops.get_mut(&of) {
+            hop.whereabouts.record_move(now, answered);
+        }
+    }
+
     /// Takes in the label of a welcome that has come straight, from a member whose `ticket` this node has. A token
     /// in it proves an address. Returns the label without the token.
     pub fn redeem(

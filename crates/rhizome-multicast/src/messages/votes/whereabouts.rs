@@ -101,6 +101,16 @@ impl Whereabouts {
         }
     }
 
+    /// Records that the member has moved, and has just answered at these addresses. With none it is back at its listed
+    /// ones, and must prove those again.
+    pub fn record_move(&mut self, now: Time, answered: Addresses) {
+        if !self.proven().is_some_and(|proven| answered.contains(proven)) {
+            let first = answered.iter().next();
+            self.proof =
+                first.map(|address| Proof { route: address.into(), at: now, challenges: 0 });
+        }
+    }
+
     /// Records that the member does not answer.
     pub fn record_silence(&mut self) {
         self.heard_until = Time::ZERO;
