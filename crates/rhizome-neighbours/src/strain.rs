@@ -5,6 +5,9 @@
 //! ratio, and multiplies the price of its load in the trees. So children move until the lags are about equal, and a node
 //! whose lag stays high without any becomes a leaf. Nobody loses a route by that. See `journal/slow-machines.md`.
 //!
+//! A leaf is served last, and a slow one then has the most work left. So it counts that work as part of its way, which
+//! gets it each generation as early as a relay would. See `journal/strained-nodes.md`.
+//!
 //! Invariant: it takes half of a node's neighbours to raise its strain by lies, and strain fades once the lag has gone.
 
 use std::time::Duration;
@@ -26,6 +29,9 @@ const MOST: f32 = 64.0;
 const RISE: Duration = Duration::from_secs(1);
 /// It falls slowly, since the lag of a node that has shed its children says little of how it would carry them.
 const FALL: Duration = Duration::from_secs(12);
+/// From this strain on, a large block takes [`LEAD_MS`] longer to get through a node than through its fellows.
+const LEADS_FROM: f32 = 5.0;
+const LEAD_MS: u16 = 150;
 /// A node is *slow* from this strain on, while it also lags by [`SLOW_MS`].
 const SLOW: f32 = 8.0;
 const SLOW_MS: f32 = 25.0;
@@ -59,6 +65,11 @@ impl Strain {
     pub fn is_slow(&self) -> bool {
         self.factor() >= SLOW && self.own_ms >= SLOW_MS
     }
+}
+
+/// How much sooner than its fellows a node with this strain needs the generations of a large block, in milliseconds.
+pub(crate) fn lead_ms(strain: f32) -> u16 {
+    if strain >= LEADS_FROM { LEAD_MS } else { 0 }
 }
 
 #[cfg(test)]

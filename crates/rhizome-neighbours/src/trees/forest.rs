@@ -216,18 +216,19 @@ impl Forest {
         self.is_unsettled = true;
     }
 
-    /// Chooses parents, or first hops, again. Returns how many stripes changed theirs.
+    /// Chooses parents, or first hops, again. Returns how many stripes changed theirs. A producer gives a stripe so many
+    /// `roots`, and a relay asks for it with this [lead](crate::strain).
     pub(super) fn review(
         &mut self,
         now: Time,
         links: &Slots<LinkCost>,
         producer: Option<Slot>,
-        roots: usize,
+        (roots, lead_ms): (usize, u16),
         rng: &mut impl Rng,
     ) -> usize {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         self.is_unsettled = false;
-        self.measure_subtrees(now, links);
+        self.measure_subtrees(now, links, lead_ms);
         self.measure_tree_delay(links);
         let is_young = self.is_young(now);
         let (heard, subtrees, tree_delay_ms) = (&self.heard, &self.subtrees, self.tree_delay_ms());
@@ -307,10 +308,10 @@ impl Forest {
         }
     }
 
-    fn measure_subtrees(&mut self, now: Time, links: &Slots<LinkCost>) {
+    fn measure_subtrees(&mut self, now: Time, links: &Slots<LinkCost>, lead_ms: u16) {
         (self.load, self.large_subtrees) = (0, 0);
         for (stripe, subtree) in self.subtrees[..self.stripes].iter_mut().enumerate() {
-            (subtree.size, subtree.delay) = (1, 0);
+            (subtree.size, subtree.delay) = (1, lead_ms);
             for (slot, advert) in self.heard.iter() {
                 // A follower's link has no cost: it is served from what is left, and counts for nothing.
                 let (Advertised::Subscription { delay, size }, Some(link)) =

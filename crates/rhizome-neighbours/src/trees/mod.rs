@@ -53,6 +53,7 @@ use crate::neighbours::Neighbours;
 use crate::score::Scores;
 use crate::settings::Settings;
 use crate::slot::{PerSlot, Slot, Slots};
+use crate::strain::lead_ms;
 use crate::time::LIVE_FOR;
 
 /// The most forests of a size, tended or dormant.
@@ -318,7 +319,7 @@ impl Trees {
         let mut adverts = PerSlot::<Vec<Advert>>::default();
         let mut urgencies = PerSlot::<Urgency>::default();
         let roots = self.own_load.roots(now);
-        for (&(producer, _), (forest, tended_until)) in &mut self.forests {
+        for (&(producer, size), (forest, tended_until)) in &mut self.forests {
             let care = match now.cmp(tended_until) {
                 Ordering::Greater => Care::Dormant,
                 Ordering::Equal if self.expected.first() != Some(&producer) => Care::Waiting,
@@ -332,7 +333,8 @@ impl Trees {
             {
                 forest.set_direct_delay(one_way);
             }
-            let changes = forest.review(now, &self.links, neighbours.slot_of(producer), roots, rng);
+            let own = (roots, if size == Size::Large { lead_ms(self.strain) } else { 0 });
+            let changes = forest.review(now, &self.links, neighbours.slot_of(producer), own, rng);
             if changes > 0 {
                 tracing::debug!(producer = producer.0, stripes = changes, "changed parents");
             }
@@ -513,6 +515,18 @@ mod tests {
             adverts[0].stripe_time / 11_250
         };
         assert_eq!([told(300, 1.0), told(300, 9.3), told(10_000, 10.3)], [1, 9, 9]);
+    }
+
+    #[test]
+    fn a_strained_leaf_asks_for_large_blocks_as_early_as_a_relay() {
+        let asked = |strain| {
+            let mut node = Node::new(ME, &[20]);
+            node.around.trees.set_strain(strain, 40);
+            node.hear(0, offer(100));
+            node.review().adverts.pop().unwrap().1[0].stripes[0]
+        };
+        let leaf = |delay| Advertised::Subscription { delay, size: 1 };
+        assert_eq!([asked(3.0), asked(9.0)], [leaf(0), leaf(150)]);
     }
 
     #[test]

@@ -65,7 +65,7 @@ pub(super) struct Route {
 pub(super) struct Subtree {
     /// How many nodes, up to 255.
     pub size: u8,
-    /// How long the stripe takes from here to the farthest of them, in milliseconds.
+    /// How long the stripe takes from here to the farthest of them, in milliseconds, with any [lead](crate::strain).
     pub delay: u16,
     /// When this node last had a child.
     pub had_child_at: Time,
