@@ -30,6 +30,7 @@ use crate::neighbours::Neighbour;
 use crate::score::Observation;
 use crate::slot::{PerSlot, Slot, SlotSet, median};
 use crate::time::{ON_TIME, in_ms, ms};
+use crate::trees::Size;
 
 /// A generation has spread once one in this many of the producer's neighbours has it from others.
 const WITNESS_SHARE: usize = 3;
@@ -40,6 +41,8 @@ const RELAYING_MS: f32 = 80.0;
 const USUAL_WAITS: f32 = 2.0;
 /// A neighbour that lacks only one in this many generations may have peers that have restored the block.
 const LAST_PART: usize = 8;
+/// So many second copies of one generation are more than one failed child explains.
+const BYPASSING_COPIES: usize = 3;
 /// Parity is not released until seeding is within this many generations of its end. By then a first
 /// hop that was only slow has caught up, and a release cannot be taken back.
 const RELEASE_LEAD: usize = 48;
@@ -363,7 +366,7 @@ impl Seeding {
     ///
     /// A copy is late if it was not passed on, and no other neighbour had it within the first hop's limit. A first
     /// hop withholds if most of its copies are late, and it passes on hardly any. If none relays, the
-    /// verdict waits for the deadline.
+    /// verdict waits for the deadline. It also withholds if it [was bypassed](Self::was_bypassed).
     pub fn poll_conduct<B: Backend>(&mut self, view: &View<'_, B>) -> Vec<(PeerId, Observation)> {
         let mut conduct = Vec::new();
         let is_relaying = |slot| self.passed_on_share(view, slot) > 0.0;
@@ -395,14 +398,30 @@ impl Seeding {
                 |index| if index < late { Observation::Late } else { Observation::Served };
             conduct.extend((0..copies.len()).map(|index| (hop.id, verdict(index))));
             let is_up = !hop.has_outages(view.now) && !hop.is_silent(view.now);
-            if late > (copies.len() / 2).max(1)
-                && self.passed_on_share(view, slot) * (LAST_PART as f32) < 1.0
-                && is_up
-            {
+            let is_failing = late > (copies.len() / 2).max(1)
+                && self.passed_on_share(view, slot) * (LAST_PART as f32) < 1.0;
+            if is_up && (is_failing || is_plain && self.was_bypassed(view, slot, hop)) {
                 conduct.push((hop.id, Observation::Withheld));
             }
         }
         conduct
+    }
+
+    /// Whether several neighbours took second copies of half of an idle first hop's generations, in a [swift](View::is_swift) block.
+    /// Such copies and parity are everywhere before any limit, so a first hop that keeps back a part is never late.
+    fn was_bypassed<B: Backend>(&self, view: &View<'_, B>, slot: Slot, hop: &Neighbour) -> bool {
+        let own = (0..self.sources).filter(|&generation| view.first_hop(generation) == Some(slot));
+        let bypassed = own.clone().filter(|&generation| {
+            view.peers.is_complete(slot, generation)
+                && view.peers.sent_to(generation).len() > BYPASSING_COPIES
+                && self.first_copies[generation].is_some_and(|copy| !copy.is_passed_on)
+        });
+        let is_idle = hop.backlog.is_zero() && !hop.has_lagged(view.now, view.block.opened_at());
+        view.is_swift()
+            && view.block.root().1 == Size::Large
+            && !view.block.is_borrowing()
+            && is_idle
+            && bypassed.count() >= own.count().div_ceil(2).max(2)
     }
 
     /// Releases parity to make up for generations that went, or will go, to failing first hops.

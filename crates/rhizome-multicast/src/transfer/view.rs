@@ -193,6 +193,11 @@ impl<'a, B: Backend> View<'a, B> {
         stated.mul_f64(stretch::of_schedule(self.block).into())
     }
 
+    /// Whether the block leaves its producer within half a timeout.
+    pub fn is_swift(&self) -> bool {
+        self.seeding_time(self.block.sources()) < SHORT / 2
+    }
+
     /// How long so many generations take. That is their [`seeding_time`](Self::seeding_time), unless the block has come
     /// twice as fast: its producer signed it before learning that its line was no longer slow.
     pub fn time_for(&self, generations: usize) -> Duration {

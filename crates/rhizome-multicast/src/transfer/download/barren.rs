@@ -19,11 +19,11 @@ const SHORT_BLOCK: usize = 2 * STRIPES;
 /// as one, since a node there has few parents, and a withholder that it spares costs the next block a long pull.
 const FEWEST_STRIPES: usize = 4;
 
-/// The parent of each overdue source generation that parity has replaced. A block that leaves its producer within half
-/// a timeout is whole before most of those are requested elsewhere, so a parent with an excuse would seldom count as late.
+/// The parent of each overdue source generation that parity has replaced. A [swift](View::is_swift)
+/// block is whole before most of those are requested elsewhere, so a parent with an excuse would seldom count as late.
 pub(super) fn outrun_parents<B: Backend>(view: &View<'_, B>, generations: &[Pending]) -> Vec<Slot> {
     let sources = view.block.sources();
-    if !is_short(view) || view.seeding_time(sources) >= SHORT / 2 || !view.is_before_deadline() {
+    if !is_short(view) || !view.is_swift() || !view.is_before_deadline() {
         return Vec::new();
     }
     let parent = |(generation, pending): (usize, &Pending)| {
