@@ -75,3 +75,6 @@ Model-labelled. The argument holds for a member whose earlier peers are gone: an
 
 The `spammer`'s long run had been left out for its cost. Simulated, it gave node 3 a thirteenth peer for block 56, which we did not trace. With the compact format that seed has none, and `nor_does_a_spammer` in `long_attacks.rs` is a plain test.
 The two runs that the stored baseline listed as breaking `neighbours` now hold, and it no longer excuses them.
+
+That run broke again after the next change, and needed no waiver. The spammer had pushed an early block whose header the node put off. Fifty seconds later the node fetched it from twelve others.
+A producer whose pieces came without a header now keeps its place: `unheaded.rs` in `rhizome-multicast`.

@@ -24,6 +24,7 @@ use crate::score::Observation;
 use crate::slot::{Sender, Slot, SlotSet};
 use crate::transfer::{Assembly, Transfer};
 use crate::transfers::Transfers;
+use crate::unheaded::Unheaded;
 use crate::verify::{Refusal, Unverified, Verifier};
 
 /// With no more than this many generations to come, every batch is on the critical path.
@@ -63,11 +64,12 @@ pub struct Intake<B: Backend> {
     verifier: Verifier<B>,
     /// The checks of manifests of blocks that are not listed, which give way to all other jobs.
     unlisted: VecDeque<Task<B>>,
+    pub(crate) unheaded: Unheaded,
 }
 
 impl<B: Backend> Intake<B> {
     pub fn new(verifier: Verifier<B>) -> Self {
-        Intake { verifier, unlisted: VecDeque::new() }
+        Intake { verifier, unlisted: VecDeque::new(), unheaded: Unheaded::default() }
     }
 
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
@@ -184,6 +186,7 @@ impl<B: Backend> Intake<B> {
         let fate = fate.unwrap_or_else(|| {
             let listing = listing(height);
             if listing == Listing::Awaited {
+                self.unheaded.record(height, from.id);
                 self.verifier.await_header(now, from.slot, height, payload);
                 return Fate::Unused;
             }

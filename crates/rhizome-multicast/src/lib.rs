@@ -37,6 +37,7 @@ pub mod messages;
 mod output;
 mod parcel;
 mod run_buffer;
+mod unheaded;
 mod uplink;
 
 // The blocks in memory: pushed down the trees, and pulled when late.

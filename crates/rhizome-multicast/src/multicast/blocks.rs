@@ -44,7 +44,13 @@ impl<B: Backend> Multicast<B> {
             .with_generators(opening.generators)
             .at_distance(opening.distance);
         let mut transfer = Transfer::new(block);
-        transfer.resume(opening.former_peers, opening.is_forged);
+        let mut former_peers = opening.former_peers;
+        if self.intake.unheaded.take(id.height, opening.producer)
+            && self.around.neighbours.slot_of(opening.producer).is_none()
+        {
+            former_peers.push(opening.producer);
+        }
+        transfer.resume(former_peers, opening.is_forged);
         self.transfers.insert(transfer);
         id
     }
