@@ -42,7 +42,8 @@ A starved node's fetches by hash have the same limits, and were not measured. A 
 
 The chosen row is a single run, of the patch. The gap is a constant that suits these machines, and slower ones may need more. The run of 1,499 nodes was not repeated.
 The simulated case gains little: its worst block takes 1,697 ms for 1,787.
-With the rules of CP2 it holds `recovers` on seeds 1 to 8, where the worst block takes 1,277 to 1,443 ms. On seed 10 one takes 1,705 ms, so `they_recover_from_it_on_other_seeds_too` is expected to fail.
+With the rules of CP2 it holds `recovers` on seeds 1 to 8, where the worst block takes 1,277 to 1,443 ms. On seed 10 one took 1,705 ms.
+With [old blocks in the slack](slack.md), the worst takes 1,220 ms there, and 1,196 to 1,263 on seeds 2 to 4. `they_recover_from_it_on_another_seed_too` plays seed 10 as a plain test.
 
 ## The question for 490 real nodes
 

@@ -83,7 +83,7 @@ None of these loses a block.
 | `lean` | [When delays wander](k05-wandering-delays-break-lean.md), slightly [in partial bursts](n06-partial-bursts-break-lean.md) and beside BBR, sometimes [among a majority of slow relays](n04-slow-relays-make-others-late.md), [when blocks are rare](n10-rare-blocks-break-lean.md), and [in a few untraced settings](b100-other-breaches-of-lean.md). |
 | `stable` | [Overloaded lines](p09-overloaded-lines-carry-too-little.md) may carry under half of what they could if the loss comes in bursts. [A slow node](n01-slow-node-delivers-nothing.md) may use under 80 % of its line. |
 | `polite` | [Policers and narrow shared lines](n08-policers-are-flooded.md) drop 15 % or more, [above all under a load with no pauses](n09-random-loss-is-believed-for-ever.md). Set `uplink_mbit` and `downlink_mbit`. Beside BBR a node's own queue drops two thirds. |
-| Others | A block that its producer cancels in flight [can go on](na4-cancelled-block-goes-on-from-its-producer.md). [Some profiles miss their aims](b115-profiles-miss-their-aims.md). Withholders can [double a small block's time](withholders-stay-in-small-forests.md). After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. A reload [needs no `--disown` for a block that is still being signed](op5-reload-misses-the-block-being-signed.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
+| Others | A block that its producer cancels in flight [can go on](na4-cancelled-block-goes-on-from-its-producer.md). [Some profiles miss their aims](b115-profiles-miss-their-aims.md). Withholders can [add half to a short block's time](withholders-stay-in-small-forests.md). After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. A reload [needs no `--disown` for a block that is still being signed](op5-reload-misses-the-block-being-signed.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
 
 ## Where they were found
 
@@ -92,7 +92,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each. Findings that are one bug share a file.
 
-## Open (37)
+## Open (34)
 
 | Bug | Found by |
 |---|---|
@@ -115,7 +115,6 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [CO10. Two members with no stake keep a new network from starting](co10-members-without-stake-stop-a-founding.md) | an outside tester of the core |
 | [A crash before a ban is synced gives the peer another batch](crash-before-a-ban-is-synced.md) | outside review |
 | [A large block from a far holder takes over 3 s by hash](far-large-block-is-late-by-hash.md) | measuring the fix of [C21](c21-false-offers-hide-a-holder.md) |
-| [On a fast line, a node that is short of CPU gets a block only when the load ends](fast-line-outruns-a-slow-node.md) | `scripts/relays.py`, once it kept ten blocks on their way |
 | [G6. After a handover, an emptied witness with over two thirds never returns](g6-large-witness-never-returns.md) | the outside tester of quorums |
 | [G7. Two of three stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md) | the outside tester of quorums |
 | [K7. The backlog after a pause or a crash is late](k07-backlog-after-a-pause-is-late.md) | outside review |
@@ -128,13 +127,11 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [N10. `lean` breaks when blocks are rare](n10-rare-blocks-break-lean.md) | outside review |
 | [NA4. A block that its producer cancels in flight can go on at the line's rate](na4-cancelled-block-goes-on-from-its-producer.md) | the audit's `chores`, played by a tester of the core |
 | [NC4. `status` stays degraded at a sound node](nc4-status-stays-degraded.md) | testers of the operator's tools and of the witnesses |
-| [NE2. A starved node on a narrow line gets live blocks late while it catches up](ne2-expiring-blocks-make-live-ones-late.md) | a tester of [ME3](me3-hiccups-slow-down-catch-up.md)'s fix |
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
 | [A fast chain that returns to witnesses can be `busy` for a minute](return-to-witnesses-is-busy.md) | a tester of the host's finality |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
-| [Withholders stay in the trees of small blocks](withholders-stay-in-small-forests.md) | a test whose block had shrunk |
 
-## Partly fixed (48)
+## Partly fixed (51)
 
 | Bug | Found by |
 |---|---|
@@ -157,6 +154,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [E1. Relays without a host stop while too few keepers are up](e01-relays-stall-without-keepers.md) | the sixth edition of the fault mixes |
 | [E2. A hostile producer's block that most neighbours hold keeps a node unready](e02-hostile-blocks-keep-a-node-unready.md) | the sixth edition of the fault mixes |
 | [F4. Requests for hashes that nobody has delay a block that a neighbour holds](f04-absent-hashes-delay-a-block.md) | a tester of fetching |
+| [On a fast line, a node that is short of CPU gets a block only when the load ends](fast-line-outruns-a-slow-node.md) | `scripts/relays.py`, once it kept ten blocks on their way |
 | [J4. Among judges, streamed blocks break `lean`](j4-streams-among-judges-break-lean.md) | the outside tester of the data path |
 | [K5. `lean` breaks when delays wander](k05-wandering-delays-break-lean.md) | outside review |
 | [K8. A producer whose line is out tells nobody to wait](k08-cut-off-producer-is-not-busy.md) | outside review |
@@ -175,6 +173,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [N5 and P10. The first blocks after lines change are late](n05-block-after-a-change-of-lines-is-late.md) | outside review |
 | [N6. `lean` breaks when the loss comes in partial bursts](n06-partial-bursts-break-lean.md) | outside review |
 | [N8, K10 and P11. Policers and narrow shared lines drop far more than a tenth](n08-policers-are-flooded.md) | outside review |
+| [NE2. A starved node on a narrow line gets live blocks late while it catches up](ne2-expiring-blocks-make-live-ones-late.md) | a tester of [ME3](me3-hiccups-slow-down-catch-up.md)'s fix |
 | [O8. A follower gets 404 by hash for blocks that a reachable member holds](o08-follower-denies-a-block.md) | a tester of the operator's tools |
 | [OP5. A reload during a signature stops the chain one window later](op5-reload-misses-the-block-being-signed.md) | an outside tester of the operator's tools |
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
@@ -184,6 +183,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [SR5. A sparse chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md) | a tester of the fixes to the store and rosters |
 | [T22. A producer behind a closed NAT confirms nothing if a third of its witnesses are behind one too](t22-closed-nats-stop-confirmations.md) | a tester of the promises |
 | [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
+| [Withholders stay in the trees of small blocks](withholders-stay-in-small-forests.md) | a test whose block had shrunk |
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
 

@@ -1,16 +1,50 @@
 # Withholders stay in the trees of small blocks
 
-**Status:** open. **Found by:** [a test whose block had shrunk to 32 generations](../seeds-of-the-compact-format.md).
+**Status:** partly fixed. **Found by:** [a test whose block had shrunk to 32 generations](../seeds-of-the-compact-format.md).
 
 **How it showed.** Simulated, `scenarios/attacks/fast-withholders.toml` with turncoats and blocks of 1.4 MB. Their second strike took over 1.25 times an ordinary block's p99 on 10 of 12 seeds, at up to 481 ms for about 200.
-With 1.51 MB, in the large forest, it did on 1 of 12. 0.5.0 did on 9 of 12 with 1.3 MB, so the bug is old. But the compact format has moved the largest small block from 1.31 to 1.41 MB.
-Withholders with a cover keep the p99 at 340 to 360 ms after 30 such blocks, against 174.
+0.5.0 did on 9 of 12 with 1.3 MB, so the bug is old. But the compact format has moved the largest small block from 1.31 to 1.41 MB.
+Withholders with a cover kept the p99 at 340 to 360 ms after 30 such blocks, against 174.
 
-**Cause.** A small forest has several roots to a stripe, and its requests take short cuts. So a node gives no strike to [a parent that brought nothing](turncoat-that-was-starved-keeps-its-stripes.md).
-In the one run that was read, another node took a new parent after the first strike, which was a turncoat too. The covers were not traced.
+**Causes and fixes.** All figures are simulated.
 
-**Fix.** None. With that strike in small forests too, 7 seeds of 12 were still over, and one took 658 ms.
+| Cause | Fix |
+|---|---|
+| A small forest gave no strike to [a parent that brought nothing](turncoat-that-was-starved-keeps-its-stripes.md), and did not count what parity had outrun as late. | Both rules hold there too. Four generations are enough, which is one of its stripes. |
+| A block of exactly 32 generations was judged for greed although it has only eight stripes. The producer penalised up to nine honest roots, and moved stripes to withholders. | Only a block in a large forest is. |
+| A feigned backlog bought 180 ms, while a peer 5 ms away had the generation. | Where a second copy is cheap, a backlog is no excuse, and a sender's word alone does not lengthen the patience. |
 
-**Test.** `nor_do_they_spoil_a_second_block_in_the_small_forest` in `crates/rhizome-lab/tests/simulator/withholders.rs` is expected to fail.
+| The second strike, seeds 1 to 8 | Mean p99, ms | Over 1.25 times block 3 |
+|---|--:|--:|
+| Before | 342 | 7 |
+| The strike, and no greed. We did not play them apart. | 250 | 3 |
+| And what parity has outrun | 250 | 3 |
+| All fixes, on seeds 1 to 12 | 251 | 6 of 12 |
+| The large forest for the same blocks | 258 | 3 |
 
-**Still open.** With a fifth of the relays hostile, such a block takes up to twice as long. It stays far within `on-time`.
+| The median p99 of blocks 31 to 40, ms, on seed 1 | Sly | Busy | Lossy |
+|---|--:|--:|--:|
+| The strike, and no greed | 221 | 312 | 233 |
+| And what parity has outrun | 204 | 311 | 249 |
+| And only no excuse for a backlog, seeds 1 and 2 | | 249, 259 | |
+| And only the shorter patience, seeds 1 and 2 | | 231, 368 | |
+| All fixes | 221 | under 249 | 242 |
+
+**What failed.**
+
+| Tried | Mean p99 of the second strike, ms |
+|---|---|
+| Striking any sender that timed out and brought nothing, and not only a parent | 235, but it struck up to five honest far peers at one node |
+| That, and moving all of a parent's requests at its first timeout | 275 |
+| A strike only for two of the small forest's stripes | 285 for 251, and the lossy cover took 252 |
+
+**Cost.** Three to eight honest relays a run get a strike, since their own parent withheld a stripe. Other loads were played on two seeds each, with the strike for two stripes.
+A sole producer that fills half of its line had a p99 of 370 and 399 ms for 424 and 434, and nodes received 1.48 and 1.63 blocks for 1.58 and 1.61.
+Many proposers among 40 nodes, a tenth of them withholding, were unchanged at 344 ms, and received 1.31 for 1.30.
+
+**A first hop that keeps back a part.** In the large forest the producer did not see one. Its children left it, so all other neighbours took second copies, and those were everywhere before any limit.
+The producer now strikes an idle first hop if three neighbours took second copies of half of its generations, in a block that leaves within 30 ms. On seed 1 the medians of blocks 3 to 8 add up to 692 ms for 941, against 630 with nobody hostile.
+
+**Test.** Those in `crates/rhizome-lab/tests/simulator/withholders.rs` play both forests. `nor_do_they_spoil_a_second_block_on_other_seeds` is expected to fail.
+
+**Still open.** In either forest, a turncoat that a node did not use in the first strike can spoil the second, and routes around suspects are longer for a while. Such a block takes up to 320 ms for 190.

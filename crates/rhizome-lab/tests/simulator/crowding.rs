@@ -132,11 +132,13 @@ fn a_starved_node_fetches_by_hash_in_time_while_it_catches_up() {
     }
 }
 
-/// Open: see `journal/bugs/cp6-by-hash-waits-behind-catch-up.md`.
+/// Open: see `journal/bugs/cp6-by-hash-waits-behind-catch-up.md`. Most seeds hold, so one that does not goes first.
 #[test]
 #[should_panic(expected = "broke by-hash")]
 fn it_fetches_by_hash_in_time_on_other_seeds_too() {
-    assert_never_broken("by-hash", on_seeds_up_to(100, by_hash_at_a_starved_node("empty")));
+    let disputed = by_hash_at_a_starved_node("empty");
+    let first = Scenario { seed: 88, ..disputed.clone() };
+    assert_never_broken("by-hash", [first].into_iter().chain(on_seeds_up_to(100, disputed)));
 }
 
 /// How many heights from `first` on the last node has not delivered on its last disk by the end of the run.
@@ -198,9 +200,10 @@ fn a_far_node_catches_up_with_a_fast_chain_that_takes_a_quarter_of_its_line() {
 }
 
 /// How many of the last 50 blocks are late at node 3, which has 20 Mbit/s and hiccups, and restarts before them.
-fn late_behind_a_narrow_line(disk: &str) -> usize {
+fn late_behind_a_narrow_line(disk: &str, seed: u64) -> usize {
     let mut narrow = scenario(&format!(
         r#"
+        seed = {seed}
         nodes = 4
         blocks = 230
         warmup_s = 8
@@ -229,6 +232,8 @@ fn late_behind_a_narrow_line(disk: &str) -> usize {
 #[test]
 #[should_panic(expected = "live blocks are late")]
 fn a_stalling_node_on_a_narrow_line_gets_live_blocks_on_time_while_it_catches_up() {
-    let late = ["intact", "empty"].map(late_behind_a_narrow_line);
-    assert!(late[1] <= late[0], "live blocks are late: {late:?}");
+    for seed in 1..=8 {
+        let late = ["intact", "empty"].map(|disk| late_behind_a_narrow_line(disk, seed));
+        assert!(late[1] <= late[0], "live blocks are late on seed {seed}: {late:?}");
+    }
 }

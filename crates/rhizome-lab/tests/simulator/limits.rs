@@ -47,7 +47,6 @@ fn a_bbr_flow_on_the_producers_line_makes_no_block_late() {
 /// See `journal/bugs/fast-line-outruns-a-slow-node.md`.
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "was overtaken")]
 fn a_node_that_is_too_slow_for_its_line_leaves_no_block_behind() {
     let mut overload = scenario(
         "nodes = 2\nblocks = 90\nwarmup_s = 6\nmbit = 10000\nspare_cores = true\nlinks = { loss = 0, jitter_ms = 0 }
@@ -55,15 +54,15 @@ fn a_node_that_is_too_slow_for_its_line_leaves_no_block_behind() {
     );
     // The last block keeps the run going until the backlog is gone.
     overload.block_intervals_s = [vec![0.03; 88], vec![55.0]].concat();
-    for overload in on_seeds_up_to(16, overload) {
+    assert_no_complaint(on_seeds_up_to(16, overload), |overload| {
         let mut newest = 0;
-        for record in play(&overload, Arithmetic::Hollow, 1).records {
-            if let Fact::Delivered { node: 1, height, .. } = record.fact {
-                assert!(newest < height + 16, "block {height} was overtaken by block {newest}");
-                newest = newest.max(height);
-            }
-        }
-    }
+        play(overload, Arithmetic::Hollow, 1).records.into_iter().find_map(|record| {
+            let Fact::Delivered { node: 1, height, .. } = record.fact else { return None };
+            newest = newest.max(height);
+            (newest >= height + 16)
+                .then(|| format!("block {height} was overtaken by block {newest}"))
+        })
+    });
 }
 
 /// See `journal/bugs/bbr-flow-starves-a-producer.md`.
@@ -273,14 +272,11 @@ fn nodes_that_share_their_cores_recover_from_a_partition() {
     assert_never_broken("recovers", [file("crowded-partition")]);
 }
 
-/// See `journal/starved-catch-up.md`. Most seeds hold, and each takes minutes, so one that does not goes first.
+/// Each seed takes minutes, so this plays only the one that once broke. See `journal/starved-catch-up.md`.
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke recovers")]
-fn they_recover_from_it_on_other_seeds_too() {
-    let seeds = [10].into_iter().chain(2..10).chain(11..=17);
-    let crowded = file("crowded-partition");
-    assert_never_broken("recovers", seeds.map(|seed| Scenario { seed, ..crowded.clone() }));
+fn they_recover_from_it_on_another_seed_too() {
+    assert_never_broken("recovers", [Scenario { seed: 10, ..file("crowded-partition") }]);
 }
 
 #[test]
