@@ -55,7 +55,8 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [The survey](survey.md) | current | |
 | [Twelve peers](twelve-peers.md) | partly superseded | [unasked pieces](unasked-pieces.md) |
 | [Unasked pieces](unasked-pieces.md) | current | |
-| [Sentries and followers](pins.md) | partly superseded | [votes and changing validators](votes.md) |
+| [Sentries and followers](pins.md) | partly superseded | [votes and changing validators](votes.md), [open followers](open-followers.md) |
+| [Open followers](open-followers.md) | current | |
 | [Stake in the overlay and the trees](stake-overlay.md) | current | |
 | [The view of the network](view.md) | current | |
 

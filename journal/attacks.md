@@ -88,6 +88,10 @@ Distances and loads cannot be checked, and honest nodes pass them on. This is th
 | `miser` | Grants producers the lowest rate that there is. | Deals stripes to first hops that can take them. |
 | `swinger` | Makes its links' loss swing between all and none. | Believes at most 60 %, and adds redundancy for that link only. |
 | `choker` | Requests a trickle of an old block between blocks, and reports 90 % of it lost. | Up to a third of the neighbours move only their own links. |
+| `perjurer` | An open follower that alters the witnesses' signed word, or redates it. | The signature fails, and the sender is cut off. |
+| `hoarder` | An open follower that claims the freshest word, and passes it on 6 s late. | The word is dated by the receiver's own token. It takes the word from another neighbour. |
+| `misleader` | An open follower that refers every newcomer to a victim's host. | One hello for each referral, which is no larger. |
+| `gatecrasher` | Asks a member for cookies, pages and slots 3,000 times a second. | Three rations, and four grants a second. |
 | `eraser` | Tells a node that has just started of a far position, and of headers up to there. | Takes no position from a neighbour, so the headers wait. |
 | `prophet` | Knows a block's bytes, and spreads a generation before its producer has sent it. | The producer holds no such report against a neighbour, and seeds the generation anyway. |
 

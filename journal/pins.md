@@ -1,6 +1,6 @@
 # Sentries and followers
 
-> **Partly superseded:** the restart for a change of pins (see [votes and changing validators](votes.md)).
+> **Partly superseded:** the restart for a change of pins (see [votes and changing validators](votes.md)), and followers that nobody has agreed to (see [open followers](open-followers.md)).
 
 **One concept, a link that both operators have pinned by key, gives hidden members, sentries and followers.** Followers are served last, and their reports move
 no limit.

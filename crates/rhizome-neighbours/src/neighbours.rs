@@ -88,7 +88,7 @@ struct Rations {
     questions: Budget,
     /// The answers to those.
     answers: Budget,
-    /// Each may cost forty hashes.
+    /// Each may cost 32 hashes.
     attestations: Budget,
     /// All of a guest's frames together.
     guest: Budget,

@@ -61,6 +61,9 @@ pub enum DevnetError {
     /// A node ended before the first block.
     #[error("{0}")]
     DidNotStart(String),
+    /// A lab peer's process cannot tell which node a stranger is, and so cannot testify.
+    #[error("only `rhizome sim` plays hostile nodes or observers together with `open_followers`")]
+    OpenFollowers,
     /// The user asked for a stop.
     #[error("interrupted")]
     Interrupted,
@@ -89,6 +92,11 @@ impl<'a> Devnet<'a> {
     /// Lays the network out in a new directory under `parent` and starts it. `program` is the
     /// `rhizome` binary. The nodes die with the calling thread.
     pub fn start(plan: &'a Plan, program: &Path, parent: &Path) -> Result<Self, DevnetError> {
+        if plan.nodes.iter().any(|node| node.open_followers.is_some())
+            && plan.nodes.iter().any(|node| node.role != crate::plan::Role::Honest)
+        {
+            return Err(DevnetError::OpenFollowers);
+        }
         let workspace = Workspace::new(plan, parent)?;
         let addresses = fresh_addresses(plan);
         let mut layout = Layout::new(addresses.iter().map(|node| node.roster), plan.producers);
@@ -109,6 +117,9 @@ impl<'a> Devnet<'a> {
             node.settings.retain_seconds = Some(plan.retain_seconds);
         }
         for (node, planned) in plan.nodes.iter().enumerate() {
+            let contact = planned.first_contact.map(|id| layout.nodes[id as usize].address.clone());
+            layout.nodes[node].settings.bootstrap = contact.map(|address| vec![address]);
+            layout.nodes[node].settings.open_followers = planned.open_followers;
             planned.upstreams.iter().for_each(|&upstream| layout.pin(node, upstream as usize));
         }
         let laid_out = layout.write(workspace.path())?.into_iter().zip(&plan.nodes);

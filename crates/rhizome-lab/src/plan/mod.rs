@@ -123,6 +123,10 @@ pub struct NodePlan {
     pub stake: u64,
     /// The nodes that it pins and dials. Each pins it in turn.
     pub upstreams: Vec<NodeId>,
+    /// The node that it starts from, if it is an open follower.
+    pub first_contact: Option<NodeId>,
+    /// How many open followers it serves, if not the default.
+    pub open_followers: Option<usize>,
     /// What its client does about a disputed height.
     pub disputes: Disputes,
     /// Whether its client gives it the position, where clients do.

@@ -54,6 +54,8 @@ impl<'a> Placement<'a> {
             standing: Standing::Public,
             stake: 1,
             upstreams: Vec::new(),
+            first_contact: None,
+            open_followers: None,
             disputes: Disputes::Ignore,
             is_told_position: false,
         };
@@ -104,8 +106,14 @@ impl<'a> Placement<'a> {
         // Sentries are taken from the nodes that have no pins yet.
         groups.sort_by_key(|(group, _)| group.standing != Standing::Hidden);
         for (group, members) in groups {
-            placement.add_pins(group, &members, rng)?;
+            if scenario.open_followers == 0
+                || group.standing != Standing::Follower
+                || group.pins > 0
+            {
+                placement.add_pins(group, &members, rng)?;
+            }
         }
+        placement.open(within("open_followers", scenario.open_followers, 0..=4)?)?;
         if !placement.nodes.is_sorted_by_key(|node| node.standing == Standing::Follower) {
             return Err(invalid("followers are the last nodes, so their groups must come first"));
         }
@@ -262,6 +270,25 @@ impl<'a> Placement<'a> {
         self.share_cores(group.cores, &members)?;
         self.groups.entry(group.name.clone()).or_default().extend(&members);
         Ok(members)
+    }
+
+    /// Has each public member serve so many open followers, which all start from the first.
+    fn open(&mut self, followers: usize) -> Result<(), ScenarioError> {
+        if followers == 0 {
+            return Ok(());
+        }
+        let first = self.nodes.iter().position(|node| node.standing == Standing::Public);
+        let first = first.ok_or_else(|| invalid("`open_followers` needs a public member"))?;
+        for node in &mut self.nodes {
+            match node.standing {
+                Standing::Public => node.open_followers = Some(followers),
+                Standing::Follower if node.upstreams.is_empty() => {
+                    node.first_contact = Some(first as NodeId);
+                }
+                Standing::Follower | Standing::Hidden => {}
+            }
+        }
+        Ok(())
     }
 
     fn add_pins(

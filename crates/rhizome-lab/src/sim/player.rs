@@ -9,6 +9,7 @@ use rhizome_mesh::wire::{Frame, PieceHead};
 use rhizome_mesh::{Config, ConfigError, Mesh, Recovered, Transmit};
 
 use super::census::{Census, Kind};
+use super::port::node_at;
 use crate::hostile::{LabBackend, Part, Peer};
 use crate::plan::NodeId;
 use crate::record::{Fact, Hash};
@@ -29,11 +30,20 @@ pub(super) struct Exchange {
     pub peer: NodeId,
 }
 
+/// The node that has this id at a mesh. Only a stranger's id is not its number.
+pub(crate) fn node_of<B: LabBackend>(mesh: &Mesh<B>, peer: PeerId) -> NodeId {
+    mesh.overlay().stranger_address(peer).and_then(node_at).unwrap_or(peer.0)
+}
+
 impl Exchange {
     fn of<B: LabBackend>(mesh: &mut Mesh<B>, peer: PeerId, head: PieceHead) -> Exchange {
         let name = mesh.block_of(peer, head);
         let height = name.map_or_else(|| mesh.height_of(head), |name| name.height);
-        Exchange { height: height.0, hash: name.map(|name| Hash(name.hash.0)), peer: peer.0 }
+        Exchange {
+            height: height.0,
+            hash: name.map(|name| Hash(name.hash.0)),
+            peer: node_of(mesh, peer),
+        }
     }
 }
 

@@ -24,9 +24,9 @@ use rhizome_multicast::neighbours::Neighbours;
 use rhizome_multicast::slot::{Slot, Slots};
 use rhizome_multicast::time::STALE_AFTER;
 use rhizome_overlay::{Finality, PublicKey, Roster, Signatures, WitnessSet};
+use rhizome_wire::spans::{self, Span, Spans};
 use rhizome_wire::wire::{
-    Attestation, AttestationRequest, Attestations, Challenge, Digest, Frame, MAX_SPAN_BYTES,
-    MAX_STEPS, Token,
+    Attestation, AttestationRequest, Attestations, Challenge, Digest, Frame, MAX_STEPS, Token,
 };
 
 use self::round::{Round, Sent};
@@ -98,6 +98,8 @@ pub(crate) struct Relay {
     upstream: Option<(Slot, Time)>,
     /// The time as of which most of the weight has attested.
     as_of: Option<Time>,
+    /// Attestations have come since the last [`Self::poll_proven`].
+    has_news: bool,
     checks: Budget,
 }
 
@@ -114,6 +116,7 @@ impl Relay {
             trees: VecDeque::new(),
             upstream: None,
             as_of: None,
+            has_news: false,
             checks: Budget::per_second(3 * WitnessSet::SEATS as u32, 3 * WitnessSet::SEATS as u32),
         }
     }
@@ -189,7 +192,8 @@ impl Relay {
         self.asked_at = now;
         let seats = (0..).zip(self.attesters.set.keys());
         let request = |(seat, key)| {
-            let room = (self.rooms.get(&seat).unwrap_or(&0) + SPARE_ROOM).min(MAX_SPAN_BYTES);
+            let room =
+                (self.rooms.get(&seat).unwrap_or(&0) + SPARE_ROOM).min(Attestation::MAX_ROOM);
             (key, AttestationRequest { office: self.attesters.office, root: round.root, room })
         };
         seats.filter(|(seat, _)| !round.all.contains_key(seat)).map(request).collect()
@@ -214,7 +218,8 @@ impl Relay {
             if !attestation.is_signed::<S>(from, (&self.network, &self.attesters.office, &root)) {
                 return Err(Forged);
             }
-            let room = if attestation.is_cut { MAX_SPAN_BYTES } else { attestation.spans_len() };
+            let wants_more = attestation.is_cut || !attestation.proven.is_empty();
+            let room = if wants_more { Attestation::MAX_ROOM } else { attestation.spans_len() };
             self.rooms.insert(seat, room);
             round.all.insert(seat, attestation);
         }
@@ -249,6 +254,18 @@ impl Relay {
             Some((neighbours.get(slot)?.id, Frame::Challenge(Challenge { token, offer, holds })))
         };
         self.peers.iter().filter_map(challenge).collect()
+    }
+
+    /// The heights that most of the weight have proven to be skipped, if there may be new ones. A follower cannot
+    /// [survey](crate::skip_survey) the witnesses itself.
+    pub fn poll_proven(&mut self) -> Vec<Span> {
+        let round = self.round.as_ref().filter(|_| std::mem::take(&mut self.has_news));
+        let seats = (0..).zip(self.attesters.set.keys());
+        let lists = seats.filter_map(|(seat, key)| {
+            let proven = &round?.all.get(&seat)?.proven;
+            (!proven.is_empty()).then(|| (key, Spans::from_iter(proven.iter().cloned())))
+        });
+        spans::exactly_listed_by(&Vec::from_iter(lists), |lists| self.attesters.set.is_most(lists))
     }
 
     /// An offer is only a claim, so the neighbours that have failed longest ago come first.
@@ -322,6 +339,7 @@ impl Relay {
                 all: BTreeMap::new(),
             });
             round.all.insert(seat, attestation.clone());
+            self.has_news = true;
             news.push((key, round.tree.made_at, attestation));
         }
         if let Some(round) = &self.round {
@@ -335,3 +353,6 @@ impl Relay {
         Ok(news)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -6,13 +6,14 @@ use rhizome_multicast::messages::ReplyPath;
 use rhizome_multicast::slot::Sender;
 use rhizome_overlay::Standing;
 use rhizome_wire::wire::{
-    Attestation, AttestationRequest, Attestations, Digest, Frame, Phase, Poll, PollAnswer, Post,
-    Token,
+    Attestation, AttestationRequest, Attestations, Digest, Frame, MAX_SPAN_BYTES, Phase, Poll,
+    PollAnswer, Post, Token, fitting_spans,
 };
 
 use super::Mesh;
 use crate::attestations::{Attesters, Relay};
 use crate::polls::Holdings;
+use crate::table::Proof;
 
 pub(super) struct Strangers {
     /// Only at a node that is open to strangers.
@@ -52,6 +53,9 @@ impl<B: Backend> Mesh<B> {
             for (peer, challenge) in relay.poll_challenges(now, me, self.multicast.neighbours()) {
                 self.multicast.links().send_along(peer, &challenge);
             }
+            let floor = self.table.floor();
+            let proven = relay.poll_proven().into_iter().filter(|skip| *skip.end() > floor);
+            self.table.record_proofs(proven.map(Proof::of_skip).collect());
             if !self.polls.is_stale(now) {
                 self.multicast.record_up_to_date(now);
             }
@@ -105,14 +109,26 @@ impl<B: Backend> Mesh<B> {
             max_age: Default::default(),
             is_for_denial: false,
             wants_clock: false,
-            room,
+            room: room.min(MAX_SPAN_BYTES),
         };
         let own = (post, self.epochs.is_granted(), self.epochs.closed());
         let PollAnswer { is_settled, is_cut, has_leap, needs, floor, held, used, .. } =
             self.polls.handle_poll(now, (from, poll), own, &self.table);
-        let signature = [0; 64];
-        let unsigned =
-            Attestation { seat, is_settled, is_cut, has_leap, needs, floor, held, used, signature };
+        let (proven, signature) = (Vec::new(), [0; 64]);
+        let mut unsigned = Attestation {
+            seat,
+            is_settled,
+            is_cut,
+            has_leap,
+            needs,
+            floor,
+            held,
+            used,
+            proven,
+            signature,
+        };
+        unsigned.proven =
+            fitting_spans(self.table.proven(), room.saturating_sub(unsigned.spans_len())).0;
         let scope = (&self.roster().network_id(), &office, &root);
         Some(unsigned.signed::<B>(&self.config.identity, scope))
     }

@@ -128,10 +128,7 @@ impl Attempt {
             polls.is_most(posts.clone().filter(|&(member, _)| lists_it(&(member, false))), true)
         }));
         self.undecided = self.undecided.without(&proven).without(&refused);
-        let proof = |skip: Span| {
-            (skip.end().plus(1), Proof { previous: skip.start().below(), is_final: false })
-        };
-        table.record_proofs(proven.highest_first().map(proof).collect());
+        table.record_proofs(proven.highest_first().map(Proof::of_skip).collect());
     }
 }
 

@@ -48,6 +48,13 @@ pub(crate) struct Proof {
     pub is_final: bool,
 }
 
+impl Proof {
+    /// Others' proof of these heights, by the height of the block above them.
+    pub fn of_skip(skip: Span) -> (Height, Proof) {
+        (skip.end().plus(1), Proof { previous: skip.start().below(), is_final: false })
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Skips {
     /// All that is [skipped](super::Table::skipped), highest first, and the part above the tail. Whatever may change

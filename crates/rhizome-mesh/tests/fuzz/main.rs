@@ -3,6 +3,7 @@
 mod frame;
 #[path = "../../../../fuzz/replay.rs"]
 mod replay;
+mod strangers;
 mod text;
 
 #[test]
@@ -13,4 +14,9 @@ fn the_frame_corpus_replays() {
 #[test]
 fn the_text_corpus_replays() {
     replay::replay("text", text::check);
+}
+
+#[test]
+fn the_strangers_corpus_replays() {
+    replay::replay("strangers", strangers::check);
 }

@@ -37,7 +37,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{Rng, RngExt};
 use rhizome_link::{PeerId, Time};
-use rhizome_overlay::MAX_NEIGHBOURS;
+use rhizome_overlay::{MAX_NEIGHBOURS, Role};
 use rhizome_trace as trace;
 use rhizome_wire::wire::{Feedback, Frame, PieceHead, RankReport, STRIPES};
 
@@ -623,7 +623,7 @@ impl<B: Backend> Transfer<B> {
         }
         self.is_marked = true;
         // In a small mesh, or of a block with few generations or stripes, anyone may have to take most from one peer.
-        // So may a pinned peer, which may have no other.
+        // So may a pinned peer, which may have no other, and a guest, which has its share.
         let has_choice = self.peers().len() * 3 >= MAX_NEIGHBOURS * 2
             && view.block.sources() >= STRIPES
             && view.block.root().1 == Size::Large;
@@ -636,7 +636,7 @@ impl<B: Backend> Transfer<B> {
             } else if !view.peers.has_answered(slot) && now - neighbour.joined_at > DEADLINE * 2 {
                 Observation::Deaf
             } else if has_choice
-                && !neighbour.role.is_pinned()
+                && matches!(neighbour.role, Role::Matched | Role::Open)
                 && self.upload.is_greedy(&view, slot, neighbour.link.loss_out, dealt(slot))
             {
                 Observation::Greedy

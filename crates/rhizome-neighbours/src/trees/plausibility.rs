@@ -96,6 +96,7 @@ mod tests {
         stripe_time: None,
         socket_lag: None,
         low_stake: 0.0,
+        is_reserved: false,
         penalty: 0.0,
     };
 

@@ -12,9 +12,9 @@ use crate::spans::Span;
 pub type Token = [u8; 16];
 
 /// The most steps from a token to a root. Each relay adds up to four.
-pub const MAX_STEPS: usize = 40;
+pub const MAX_STEPS: usize = 32;
 /// The bytes of an attestation beside its spans.
-const BARE_LEN: usize = 1 + 1 + 2 + 8 + 2 + 64;
+const BARE_LEN: usize = 1 + 1 + 2 + 8 + 3 + 64;
 
 /// One step up a Merkle tree of tokens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,11 +43,11 @@ pub struct AttestationRequest {
     pub office: Digest,
     /// The root.
     pub root: Token,
-    /// The bytes that the answer may spend on spans, up to [`MAX_SPAN_BYTES`]. The request is padded to the answer's length.
+    /// The bytes that the answer may spend on spans, up to [`Attestation::MAX_ROOM`]. The request is padded to the answer's length.
     pub room: usize,
 }
 
-/// What one witness in office held after it had seen a root. The fields are those of a [`PollAnswer`](super::PollAnswer).
+/// What one witness in office held after it had seen a root. Most fields are those of a [`PollAnswer`](super::PollAnswer).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Attestation {
     /// The witness's place among the keys of its set.
@@ -66,6 +66,8 @@ pub struct Attestation {
     pub held: Vec<Span>,
     /// Further heights at which it had delivered a block, highest first.
     pub used: Vec<Span>,
+    /// The newest heights that it has proven to be skipped, highest first.
+    pub proven: Vec<Span>,
     /// Covers the network, the office, the root and the fields above.
     pub signature: [u8; 64],
 }
@@ -118,7 +120,7 @@ impl AttestationRequest {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<AttestationRequest, Malformed> {
         let (office, root) = (take(rest)?, take(rest)?);
         let room = std::mem::take(rest).len().checked_sub(Self::PADDING);
-        let room = room.filter(|&room| room <= MAX_SPAN_BYTES).ok_or(Malformed)?;
+        let room = room.filter(|&room| room <= Attestation::MAX_ROOM).ok_or(Malformed)?;
         Ok(AttestationRequest { office, root, room })
     }
 
@@ -130,6 +132,9 @@ impl AttestationRequest {
 }
 
 impl Attestation {
+    /// The most bytes of spans. What `held` and `used` leave of it holds the skips of a usual window.
+    pub const MAX_ROOM: usize = MAX_SPAN_BYTES + 256;
+
     /// The same with this node's signature.
     pub fn signed<S: Signatures>(self, identity: &Identity, scope: Scope<'_>) -> Attestation {
         Attestation { signature: S::sign(identity.signing_key(), &self.digest(scope)), ..self }
@@ -148,7 +153,7 @@ impl Attestation {
     /// The bytes of its spans.
     pub fn spans_len(&self) -> usize {
         let len = |spans: &[Span]| spans::fitting(spans.iter().cloned(), usize::MAX).1;
-        len(&self.held) + len(&self.used)
+        len(&self.held) + len(&self.used) + len(&self.proven)
     }
 
     fn digest(&self, (network, office, root): Scope<'_>) -> [u8; 32] {
@@ -161,12 +166,24 @@ impl Attestation {
         let (before, seat, flags) = (rest.len(), rest.try_get_u8()?, rest.try_get_u8()?);
         let [is_settled, is_cut, has_leap] = [1, 2, 4].map(|bit| flags & bit != 0);
         let (needs, floor) = (rest.try_get_u16()?, Height(rest.try_get_u64()?));
-        let (held, used, signature) = (spans::parse(rest)?, spans::parse(rest)?, take(rest)?);
-        if usize::from(seat) >= WitnessSet::SEATS || before - rest.len() > BARE_LEN + MAX_SPAN_BYTES
+        let (held, used, proven) = (spans::parse(rest)?, spans::parse(rest)?, spans::parse(rest)?);
+        let signature = take(rest)?;
+        if usize::from(seat) >= WitnessSet::SEATS || before - rest.len() > BARE_LEN + Self::MAX_ROOM
         {
             return Err(Malformed);
         }
-        Ok(Attestation { seat, is_settled, is_cut, has_leap, needs, floor, held, used, signature })
+        Ok(Attestation {
+            seat,
+            is_settled,
+            is_cut,
+            has_leap,
+            needs,
+            floor,
+            held,
+            used,
+            proven,
+            signature,
+        })
     }
 
     fn write_unsigned(&self, out: &mut Vec<u8>) {
@@ -178,6 +195,7 @@ impl Attestation {
         out.put_u64(self.floor.0);
         spans::write(&self.held, out);
         spans::write(&self.used, out);
+        spans::write(&self.proven, out);
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
@@ -187,9 +205,10 @@ impl Attestation {
 }
 
 impl Attestations {
-    /// The bytes that a frame with so many steps has for attestations at the least MTU. The longest always fits.
+    /// The bytes that a frame with so many steps has for attestations in one datagram of the least MTU. A longer one
+    /// goes alone, in fragments.
     pub fn room(steps: usize) -> usize {
-        1170 - (1 + size_of::<Digest>() + size_of::<Token>() * (1 + steps) + 6)
+        1170 - (1 + size_of::<Digest>() + size_of::<Token>() * (1 + steps) + 5)
     }
 
     /// The root that the steps lead to.

@@ -157,3 +157,18 @@ fn settings_that_cannot_work_are_refused_with_the_cause() {
     edit_settings(member, "open_followers = 1", "open_followers = 150");
     refuses(&["config", "check"], member, "this node can serve 4");
 }
+
+#[test]
+fn the_heights_that_a_sole_producer_skips_are_no_gaps_at_a_follower() {
+    let network = open_network(4, 1, 1, Finality::Witnesses);
+    for node in &network.nodes {
+        edit_settings(node, "data_dir =", "retain_blocks = 8\ndata_dir =");
+    }
+    let network = network.start();
+    let mut stream = network.nodes[4].stream(None);
+    network.spread((1..=41).step_by(2));
+    eventually("it prunes", || (network.nodes[4].block(11).status == 410).then_some(()));
+    network.spread([43]);
+    let heights = stream.deliveries(22).into_iter().map(|delivery| delivery.height);
+    assert!(heights.eq((1..=43).step_by(2)));
+}

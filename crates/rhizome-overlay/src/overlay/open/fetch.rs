@@ -182,3 +182,54 @@ impl RosterFetch {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Fetches `wanted` from a source that names it, announces `len` bytes, sends `text` and loses every third request.
+    fn fetch(wanted: &[u8], len: u32, text: &[u8]) -> (Result<Vec<u8>, FetchFault>, Duration) {
+        let hash = blake3::hash(wanted);
+        let mut fetch = RosterFetch::new(Time::ZERO, hash.to_hex().parse().unwrap(), [1; 8]);
+        let mut now = Time::ZERO;
+        let mut run = || {
+            for count in 0.. {
+                now = now.max(fetch.poll_timeout());
+                let Some(request) = fetch.poll_transmit(now)?.filter(|_| count % 3 > 0) else {
+                    continue;
+                };
+                let (nonce, request) = Request::parse(&request).unwrap();
+                let reply = match request {
+                    Request::Page { page, .. } => {
+                        let Some(bytes) = text.chunks(PAGE_LEN).nth(page as usize) else {
+                            continue;
+                        };
+                        Reply::Page { hash: hash.into(), len, page, bytes }
+                    }
+                    _ => Reply::Cookie([2; 16]),
+                };
+                if let Some(text) = fetch.handle_datagram(&reply.to_vec(nonce))? {
+                    return Ok(text);
+                }
+            }
+            unreachable!()
+        };
+        (run(), now - Time::ZERO)
+    }
+
+    #[test]
+    fn the_roster_of_3000_producers_comes_through_heavy_loss() {
+        let text = Vec::from_iter((0..9_200_000).map(|at| (at % 251) as u8));
+        assert!(fetch(&text, 9_200_000, &text).0 == Ok(text));
+    }
+
+    #[test]
+    fn a_source_that_lies_overstates_or_stalls_is_given_up() {
+        let (text, other) = ([1; 5000], [2; 5000]);
+        assert_eq!(fetch(&text, 5000, &other).0, Err(FetchFault::Forged));
+        let (oversized, took) = fetch(&text, u32::MAX, &text);
+        assert!(oversized == Err(FetchFault::TooLarge(u32::MAX)) && took < Duration::from_secs(1));
+        let (stalled, took) = fetch(&text, 30 << 20, &text[..PAGE_LEN]);
+        assert!(stalled == Err(FetchFault::Silent) && took < 2 * PATIENCE.0);
+    }
+}

@@ -201,11 +201,6 @@ impl Overlay {
         Some(self.open.as_ref()?.strangers.get(id)?.0)
     }
 
-    /// Whether the strangers' own list has a ban of this link key.
-    pub fn has_banned_stranger(&self, link_key: &[u8; 32]) -> bool {
-        self.open.as_ref().is_some_and(|open| open.strangers.is_banned(link_key))
-    }
-
     /// Sets slots aside for strangers, by the roster and the pins in force.
     pub(super) fn reserve_open_slots(&mut self) {
         let Some(open) = &mut self.open else { return };

@@ -203,3 +203,36 @@ impl Lead {
         Some((self.address, knock.to_vec(self.nonce)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::super::datagrams::{MAX_REFERRALS, Referral, Reply};
+    use super::*;
+
+    #[test]
+    fn a_liar_can_aim_no_more_bytes_at_a_third_party_than_it_has_sent_itself() {
+        let (mut search, rng) = (Search::new([1; 32]), &mut StdRng::seed_from_u64(1));
+        let (liar, victim) = (SocketAddr::from(([192, 0, 2, 1], 7400)), [198, 51, 100, 1]);
+        search.start_at(Time::ZERO, liar, rng);
+        let (nonce, _) = Request::parse(&search.requests.remove(0).1).unwrap();
+        search.handle_cookie(Time::ZERO, (liar, nonce), [2; 16]);
+        let referral = |port| Referral { address: (victim, port).into(), has_vacancy: true };
+        let referrals = (2000..).take(MAX_REFERRALS).map(referral).collect();
+        let welcome =
+            Welcome { link_key: [3; 32], has_vacancy: false, is_granted: true, referrals };
+        let sent = Reply::Welcome(welcome.clone()).to_vec(nonce).len();
+        assert!(search.handle_welcome(Time::ZERO, (liar, nonce), welcome).is_none());
+
+        for now in (0..200).map(|tick| Time::ZERO + tick * Duration::from_millis(100)) {
+            search.step(now, rng);
+            // The liar can forge the victim's address, but has not seen the nonce.
+            search.handle_cookie(now, ((victim, 2000).into(), nonce), [2; 16]);
+            search.handle_timeout(now);
+        }
+        let aimed = search.requests.iter().filter(|(to, _)| *to != liar);
+        assert_eq!(aimed.clone().count(), MAX_REFERRALS);
+        assert!(aimed.map(|(_, request)| request.len() + 48).sum::<usize>() <= sent);
+    }
+}

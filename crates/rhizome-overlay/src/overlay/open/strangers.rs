@@ -78,10 +78,6 @@ impl Strangers {
                 || now < ban.site_until && share_site(ban.peer.1, address)
         })
     }
-
-    pub fn is_banned(&self, key: &[u8; 32]) -> bool {
-        self.bans.iter().any(|ban| ban.key_until == Time::MAX && ban.peer.0 == *key)
-    }
 }
 
 #[cfg(test)]
