@@ -142,7 +142,6 @@ fn a_moved_member_is_found_at_its_new_address_by_late_starters_too_and_at_the_ol
 
 #[test]
 fn an_address_that_does_not_answer_is_never_used_and_draws_few_datagrams() {
-    const COUNT: usize = 8;
     let mut net = started(COUNT, 0.0);
     // Each restart brings another victim, and a round of challenges if the ration allows.
     for host in 1..=6 {
