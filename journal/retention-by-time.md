@@ -97,3 +97,8 @@ A bit of the inventory's flags now says that the sender's watermark is below all
 Counting them as holders was the other option. Emptied nodes would then keep each other's watermarks down for two minutes, and put their gaps off.
 
 The lead was seed 0 of the fast chains at `232677db`, in which a node pruned four young blocks at the moment when a cut left it one neighbour, whose judge had been silent. That this was its cause is inferred: later changes reshuffled the seed before it was traced.
+
+## At the full rate
+
+On `232677db` with default settings, five real producers of six nodes put 160 blocks a second for 19 s, on ten shared cores, and the sixth node was paused for 10 s. All 3,045 blocks got a 201 and reached every node (one run).
+Sixteen simulated proposers of 64 KiB every 50 ms, among 32 nodes, had all 3,200 blocks confirmed with the default window.

@@ -91,3 +91,63 @@ Nine have no cure, and are now lines of [the guarantees](../docs/guarantees.md#l
 | [G7](bugs/g7-two-of-three-stall-after-a-restart.md) | **Cure,** if the third went first: the two record that only they confirm. |
 
 The tests of the nine stay expected failures, since they mark where the guarantees end.
+
+## A later reading
+
+Another model, which wrote none of the changes, compared the tests of `aac0989f` with those of `350248d2`. A script listed each test and assertion that had vanished, and it read every test, scenario and checker from which lines were removed. Verdicts are model-labelled.
+**No limit was raised, and no passing test became an expected failure.**
+
+| Test | Change | Verdict |
+|---|---|---|
+| `an_address_that_does_not_answer_*` | 8 members for 20 | **Weaker,** since all were then neighbours. It holds with 20, which are back. |
+| `they_recover_from_it_on_other_seeds_too` | An expected failure over 16 seeds became a plain test of the one that broke. | Stricter for that seed. **Twelve of the others were not played again,** so the bug is not shown to be gone. |
+| Two tests of an upgrade from 0.3.0 beside running nodes, and one of `reload --dry-run` at such a node | Deleted with their code | **The guard is gone by design.** Old directories still open, and wait for all public members but one. `audit/release_upgrade.py` now starts only from 0.5.0. |
+| The rolling upgrade | Two real builds in place of a flag | Stricter: it also demands votes, and that nobody is blamed. It is now `#[ignore]`d, which CI runs, and has `RHIZOME_PREVIEW=all`. |
+| The version of direct datagrams | The key's derivation is pinned, where two versions were compared. | As strict. |
+| Two tests in `control_plane/view.rs` | They vary the roster's number for the protocol's version. | As strict, since the rolling tests assert the shares of versions. |
+| `fast-withholders.toml` and its tests | The old size is back, and both sizes are played. | Stricter. The turncoats' test passes again, and the expected failure has the other eleven seeds. |
+| Two pairs of tests with and without `slack` | Merged | The stricter of each stays. |
+| The unit tests of `brake.rs` and `by_starvation.rs`, and two assertions with a switch off | Deleted with their code | True. `trains_outlast_the_jitter_*` and the test of rhythms cover what replaced them. |
+| `a_node_that_is_too_slow_for_its_line_*` | An expected failure now passes. | Stricter, with the same seeds and limit. |
+| The expected failures of CP6 and NE2 | Seed 88 goes first; eight seeds for one | As strict. |
+| The unit tests of stretched periods | Their node has waited for a core. | True of the narrower rule, and a new test has the other case. |
+| `openapi.rs` | A field may be described by `additionalProperties`. | As strict: a field that neither describes still fails. |
+| The mesh's unit tests, the checker's envelope, and the origins of old directories | | Mechanical. |
+
+### The code
+
+| Read | Finding |
+|---|---|
+| Frame `35`, names as guessed | Sound. The digest covers each name's height, hash, skip and flags, a page counts only against a guess that is still owed, and a wrong guess gets an ordinary page. A liar gains nothing that it could not say in names. |
+| `f2b0e778`, the tail's headers | Sound. An inventory bounds the requests, and such a header still needs most neighbours' offers to enter. [A hole beside it](retention-by-time.md#a-neighbour-that-is-still-fetching) lost young blocks, and is cured. |
+| Attestations | No way to a false 404 or "ready" was found. An answer counts as of the follower's own token, whose nonces come from the process's seed. An office names a set and no epoch, so votes of two epochs with one set can be counted together, which members never do. That costs margin only if a witness is faulty too. |
+| A roster that is prepared aside | The check for disowned blocks reads a copy of the log, so [OP5](bugs/op5-reload-misses-the-block-being-signed.md)'s gap is longer by the time that a roster takes to judge and prepare. |
+
+### On real processes
+
+Five members on loopback, once each, on two busy cores.
+
+| What was done | Result |
+|---|---|
+| Open followers on a chain that skips every other height | **31 false gaps at each, and none at members.** [Since cured](open-followers.md), and played again. |
+| A follower asks by hash for a pruned block of a far member | 503 each time. The guarantees now say so. |
+| A follower is paused, restarts, loses all members, keeps an old roster after a change of stake, or links to a majority of emptied members under the host's finality | No false 404, and no false "ready" within the stated limits |
+| A switch of format across a broken stream, a lost file of an unconfirmed block and a lost disk, with kills | No second signature, evidence or ban, and every block at every node |
+
+## The outside testers' scripts
+
+The 102 scripts of four groups ran on real processes of `232677db`, on two busy cores. **94 pass as they are, and eight with one edit each.**
+ST3 and PB4 judge speed. Each failed once while the machine's load was over 150, and passed when it was about 90. Z2, LD6 and Z7 passed, but test code that has since been deleted.
+
+Seven wait for a pruning that young blocks now put off, and got `retain_seconds = 0` at the nodes that must prune. SD10 got `?replace=true`. No assertion was changed.
+
+| Script | The repository's test | As strict? |
+|---|---|---|
+| SD1 | `a_producer_goes_on_with_a_quorum_after_it_has_lost_the_note_of_what_is_confirmed` | Yes: no `busy` at all, after 30 s. It clears the note where the script cuts a real disk's power. |
+| SD7 | `a_start_that_prunes_thousands_of_proven_skips_reports_no_gap` | Yes. **It is new,** since only the backlog had a unit test. It has one node, and was not seen to fail. |
+| SD10 | `a_given_roster_that_the_file_has_replaced_stays_gone_*` | Yes, step for step. |
+| ST3 | `thousands_of_calls_are_refused_at_once_*` and `fetches_that_are_dropped_*` | For the false 404 and the bound on searches. No test times live blocks meanwhile, as the script does. |
+| ST4 | `a_clock_that_is_set_back_hides_no_block` | Yes, with an hour for 30 s. |
+| ST5 | `a_block_that_only_a_follower_holds_comes_to_every_node_within_3_s` | Yes, and it bounds the time. |
+| I2 | `a_node_with_a_new_disk_asks_its_archive_*` | Yes, with the test in the archive's place. |
+| GD2 | `the_node_takes_no_proof_under_which_*` | Yes: it refuses that forgery and six more. |
