@@ -94,6 +94,7 @@ A block that was missed or found on disk stays young until most neighbours have 
 So a restarted node beside two emptied ones pruned the last copies of 172 young blocks (simulated, `neighbours_that_have_yet_to_fetch_*` in `control_plane/young_blocks.rs`).
 A bit of the inventory's flags now says that the sender's watermark is below all its heights, and such a neighbour has no say. That costs no byte, and changes a run only where such neighbours decided.
 
+A producer's wait for receipts still goes by the lowest heights alone, for its 410, but only if they stay so for 10 s. That was left as it is.
 Counting them as holders was the other option. Emptied nodes would then keep each other's watermarks down for two minutes, and put their gaps off.
 
 The lead was seed 0 of the fast chains at `232677db`, in which a node pruned four young blocks at the moment when a cut left it one neighbour, whose judge had been silent. That this was its cause is inferred: later changes reshuffled the seed before it was traced.

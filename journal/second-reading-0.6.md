@@ -144,7 +144,7 @@ Seven wait for a pruning that young blocks now put off, and got `retain_seconds 
 | Script | The repository's test | As strict? |
 |---|---|---|
 | SD1 | `a_producer_goes_on_with_a_quorum_after_it_has_lost_the_note_of_what_is_confirmed` | Yes: no `busy` at all, after 30 s. It clears the note where the script cuts a real disk's power. |
-| SD7 | `a_start_that_prunes_thousands_of_proven_skips_reports_no_gap` | Yes. **It is new,** since only the backlog had a unit test. It has one node, and was not seen to fail. |
+| SD7 | `a_start_that_prunes_thousands_of_proven_skips_reports_no_gap` | Yes. **It is new,** since only the backlog had a unit test. It has one node, and fails without the fix. |
 | SD10 | `a_given_roster_that_the_file_has_replaced_stays_gone_*` | Yes, step for step. |
 | ST3 | `thousands_of_calls_are_refused_at_once_*` and `fetches_that_are_dropped_*` | For the false 404 and the bound on searches. No test times live blocks meanwhile, as the script does. |
 | ST4 | `a_clock_that_is_set_back_hides_no_block` | Yes, with an hour for 30 s. |

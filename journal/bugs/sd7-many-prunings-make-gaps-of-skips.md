@@ -8,6 +8,6 @@
 
 **Fix.** The backlog has room for as many prunings as its log can hold blocks. A pruning that excludes no height merges into the next. A full backlog merges the newest and not the oldest, whose blocks were delivered.
 
-**Test.** `notes_come_out_as_they_went_in_while_there_is_room` in `crates/rhizome-node/src/runtime/backlog.rs`, now with 100,000 prunings.
+**Test.** `notes_come_out_as_they_went_in_while_there_is_room` in `crates/rhizome-node/src/runtime/backlog.rs`, now with 100,000 prunings, and `a_start_that_prunes_thousands_*` in `crates/rhizome-node/tests/disk_faults.rs`.
 
 **Cost.** A disk that fails for days under a chain that skips heights has 1,024 notes waiting, and one for each block that the node may keep.
