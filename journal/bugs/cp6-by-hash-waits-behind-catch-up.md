@@ -13,3 +13,4 @@ The node used 0.4 to 0.8 s of CPU during each. A block cost it 0.22 s, and so di
 Simulated on 0.06 cores, its fetch took 3.3 s, and 2.4 s with the disk kept.
 That is at the edge of the node's CPU: three seeds of eight broke `by-hash`, and one of those does with the disk kept too. On 0.08 cores all eight held.
 With [old blocks in the slack](../slack.md), 6 of the 100 still break on 0.06 cores, at 3.0 to 3.6 s.
+On a later build 2 of 40 do. In both, a missed block is pulled again before the sought one is whole, probably because the old blocks' quarter of the time has come.

@@ -137,7 +137,7 @@ fn a_starved_node_fetches_by_hash_in_time_while_it_catches_up() {
 #[should_panic(expected = "broke by-hash")]
 fn it_fetches_by_hash_in_time_on_other_seeds_too() {
     let disputed = by_hash_at_a_starved_node("empty");
-    let first = Scenario { seed: 88, ..disputed.clone() };
+    let first = Scenario { seed: 28, ..disputed.clone() };
     assert_never_broken("by-hash", [first].into_iter().chain(on_seeds_up_to(100, disputed)));
 }
 
