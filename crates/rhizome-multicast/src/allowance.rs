@@ -8,13 +8,16 @@
 //! A turn of the thread has a fixed cost too, in the kernel and in cold caches. So the longer the
 //! thread has to wait for a core, the longer it lets datagrams pile up, as a network card does with
 //! adaptive interrupt coalescing. With cores to spare that adds nothing.
+//!
+//! A node that [takes strides](Allowance::set_strides) relays little, so its socket can wait. It keeps even the last
+//! passes over a block, since each hand-over would wait for a core twice.
 
 use std::time::Duration;
 
 use rhizome_link::Time;
 
 use crate::backend::Backend;
-use crate::job::{Commit, Job, Task};
+use crate::job::{Commit, Job, MAX_UNSHARED, Task};
 use crate::time::MAX_TURN;
 use crate::tiny;
 
@@ -35,6 +38,8 @@ const MAX_GATHERING: Duration = Duration::from_millis(5);
 /// A thread whose datagrams have waited for longer reads up to [`MOST_BACKLOGS`] times as many in a turn.
 const FAR_BEHIND: Duration = Duration::from_millis(100);
 const MOST_BACKLOGS: usize = 8;
+/// For how long in a turn a thread that takes strides begins jobs.
+const STRIDE: Duration = Duration::from_millis(50);
 
 /// Lets the thread that drives a `Mesh` spend up to half its time on brief jobs.
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,6 +52,7 @@ pub struct Allowance {
     /// When the turn began, if it found a stream of datagrams and kept up with it.
     streaming_at: Option<Time>,
     turn_began: Time,
+    takes_strides: bool,
 }
 
 impl Allowance {
@@ -85,12 +91,21 @@ impl Allowance {
         until
     }
 
+    /// Says whether the node is so strained that it takes strides.
+    pub fn set_strides(&mut self, takes_strides: bool) {
+        self.takes_strides = takes_strides;
+    }
+
     /// Whether to run this job on the spot.
     pub fn admits<B: Backend>(&self, now: Time, job: &Job<B>) -> bool {
         let is_brief = match &job.0 {
             Task::Header { .. } | Task::Manifest { .. } | Task::Decode { .. } => true,
             // The first batch against a producer builds its tables.
             Task::Verify { challenge, .. } => challenge.generators.is_parsed(),
+            Task::Restore(_) | Task::Hash { .. } if self.takes_strides => {
+                let work = job.work();
+                work.restored.max(work.hashed) <= MAX_UNSHARED
+            }
             _ => false,
         };
         is_brief && self.has_time(now)
@@ -111,7 +126,8 @@ impl Allowance {
 
     fn has_time(&self, now: Time) -> bool {
         let is_short_of_cores = self.usual_wait > 2 * WAKE_UP;
-        let keeps_all = is_short_of_cores && now <= self.turn_began + MAX_TURN;
+        let turn = if self.takes_strides { STRIDE } else { MAX_TURN };
+        let keeps_all = is_short_of_cores && now <= self.turn_began + turn;
         keeps_all || self.paid_off_at < now + MAX_DEBT
     }
 
@@ -166,6 +182,18 @@ mod tests {
         // The job lost its core half way, and so took long.
         allowance.spend(now, now + RECOVERY / 10);
         assert!(allowance.admits(now + RECOVERY / 10, &brief_job()));
+    }
+
+    #[test]
+    fn a_thread_that_takes_strides_keeps_its_jobs_for_longer_and_not_for_ever() {
+        let (mut allowance, began) = (Allowance::default(), Time::ZERO + MAX_GATHERING);
+        allowance.rest(Time::ZERO, Time::ZERO, Time::ZERO);
+        allowance.found_waiting(began, Allowance::BACKLOG);
+        let mut admits = |takes_strides, after| {
+            allowance.set_strides(takes_strides);
+            allowance.admits(began + after, &brief_job())
+        };
+        assert!(admits(true, STRIDE) && !admits(false, STRIDE) && !admits(true, STRIDE + MAX_TURN));
     }
 
     #[test]

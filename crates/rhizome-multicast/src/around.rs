@@ -47,6 +47,11 @@ impl<'a> Around<'a> {
         self.all.congestion.is_starved(now)
     }
 
+    /// See [`Neighbourhood::takes_strides`].
+    pub fn takes_strides(self) -> bool {
+        self.all.takes_strides()
+    }
+
     /// Whether it waits far longer for its cores than its neighbours do.
     pub fn is_slow(self) -> bool {
         self.all.strain.is_slow()

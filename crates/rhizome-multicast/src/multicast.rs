@@ -240,7 +240,8 @@ impl<B: Backend> Multicast<B> {
         let is_passing = self.transfers.iter().any(|transfer| transfer.is_passing(now));
         self.out.uplink.hold_old(self.slack.review(now, is_passing));
 
-        let stretches = self.transfers.busy().filter_map(|transfer| transfer.stretch(now));
+        let strides = self.around.takes_strides();
+        let stretches = self.transfers.busy().filter_map(|transfer| transfer.stretch(now, strides));
         self.tick.set_stretch(stretches.reduce(f32::min).unwrap_or(1.0));
         let is_ending = (self.transfers.busy())
             .any(|transfer| transfer.is_ending() && transfer.block().lacking() > 0);
@@ -286,7 +287,9 @@ impl<B: Backend> Multicast<B> {
     /// wake-up with its keepalives.
     pub fn handle_upkeep(&mut self, now: Time) {
         self.refresh_links(now);
-        let soonest = *self.busy_upkeep.insert(now + Timer::Upkeep.period());
+        // A node that takes strides has no more upkeeps than an idle one.
+        let period = Timer::Upkeep.period() * if self.around.takes_strides() { 2 } else { 1 };
+        let soonest = *self.busy_upkeep.insert(now + period);
         self.out.timers.set(Timer::Upkeep, soonest.max(self.overlay.next_beat()));
         if self.around.neighbours.iter().any(|(_, neighbour)| neighbour.rates.is_held_back) {
             self.overlay.record_full_downlink(now);

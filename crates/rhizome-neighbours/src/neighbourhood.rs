@@ -104,6 +104,11 @@ impl Neighbourhood {
         failed
     }
 
+    /// Whether the node works in long strides, since it is [strained](Strain::is_strained).
+    pub fn takes_strides(&self) -> bool {
+        self.tuning.preview.strides && self.strain.is_strained()
+    }
+
     /// The time between the pieces of a run. Other neighbours share the downlink, so each piece is
     /// taken to need 1.5 times its own time on it.
     pub fn piece_spacing(&self, width: usize) -> Duration {

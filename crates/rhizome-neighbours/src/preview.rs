@@ -19,17 +19,22 @@ pub struct Preview {
     /// itself, and `advertise` does nothing. It is off because the frames change every run. Turn it on with the others.
     /// See `journal/view.md`.
     pub reports: bool,
+
+    /// A strained node works in long strides: it wakes less often, and keeps its jobs on the packet thread. Beside a hog
+    /// that saves a tenth of its CPU and 4 % of its time. It is off because it changes the runs with slow nodes. Turn it
+    /// on with the others. See `journal/strained-nodes.md`.
+    pub strides: bool,
 }
 
 impl Preview {
     const VARIABLE: &str = "RHIZOME_PREVIEW";
 
     /// Every switch off.
-    pub const NONE: Preview = Preview { reports: false };
+    pub const NONE: Preview = Preview { reports: false, strides: false };
 
     /// Each switch, with its name.
     fn switches(&mut self) -> Vec<(&'static str, &mut bool)> {
-        vec![("reports", &mut self.reports)]
+        vec![("reports", &mut self.reports), ("strides", &mut self.strides)]
     }
 
     /// The switches that the environment names.

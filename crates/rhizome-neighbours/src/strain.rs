@@ -29,8 +29,8 @@ const MOST: f32 = 64.0;
 const RISE: Duration = Duration::from_secs(1);
 /// It falls slowly, since the lag of a node that has shed its children says little of how it would carry them.
 const FALL: Duration = Duration::from_secs(12);
-/// From this strain on, a large block takes [`LEAD_MS`] longer to get through a node than through its fellows.
-const LEADS_FROM: f32 = 5.0;
+/// A node is *strained* from here on. It relays little, and a large block takes it [`LEAD_MS`] longer than its fellows.
+const STRAINED: f32 = 5.0;
 const LEAD_MS: u16 = 150;
 /// A node is *slow* from this strain on, while it also lags by [`SLOW_MS`].
 const SLOW: f32 = 8.0;
@@ -61,6 +61,11 @@ impl Strain {
         self.level.exp()
     }
 
+    /// Whether so few wait for the node that only its own cost matters, and not how soon it reacts.
+    pub fn is_strained(&self) -> bool {
+        self.factor() >= STRAINED
+    }
+
     /// Whether the node has shed nearly all relaying, and still has little CPU to spare for its own blocks.
     pub fn is_slow(&self) -> bool {
         self.factor() >= SLOW && self.own_ms >= SLOW_MS
@@ -69,7 +74,7 @@ impl Strain {
 
 /// How much sooner than its fellows a node with this strain needs the generations of a large block, in milliseconds.
 pub(crate) fn lead_ms(strain: f32) -> u16 {
-    if strain >= LEADS_FROM { LEAD_MS } else { 0 }
+    if strain >= STRAINED { LEAD_MS } else { 0 }
 }
 
 #[cfg(test)]

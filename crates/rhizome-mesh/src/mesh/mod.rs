@@ -207,6 +207,11 @@ impl<B: Backend> Mesh<B> {
         self.multicast.gathering_until()
     }
 
+    /// What to tell [`Allowance::set_strides`](crate::Allowance::set_strides).
+    pub fn takes_strides(&self) -> bool {
+        self.multicast.around().takes_strides()
+    }
+
     /// The next piece of work for a worker thread. Those given first matter most.
     pub fn poll_job(&mut self, now: Time) -> Option<Job<B>> {
         self.poll_signing(now)

@@ -33,7 +33,7 @@ use crate::backend::Backend;
 use crate::backend::{PARTS, Shape, Share, Undecodable, Verdict};
 
 /// A pass over a block of up to this many bytes takes a few milliseconds, and is left to one worker.
-const MAX_UNSHARED: usize = 8 << 20;
+pub(crate) const MAX_UNSHARED: usize = 8 << 20;
 
 /// Something to [`run`](Job::run) on a worker thread, or on the spot if an [`Allowance`](crate::allowance::Allowance) admits it.
 /// Its result carries the time at which it was handed out.

@@ -268,9 +268,10 @@ impl<B: Backend> Transfer<B> {
     }
 
     /// By how much the periods of work on the block [`stretch`], if it is live and still arriving.
-    pub fn stretch(&self, now: Time) -> Option<f32> {
+    pub fn stretch(&self, now: Time, takes_strides: bool) -> Option<f32> {
         let block = &self.assembly;
-        (block.is_live(now) && block.lacking() > 0).then(|| stretch::of_periods(block, now))
+        (block.is_live(now) && block.lacking() > 0)
+            .then(|| stretch::of_tick(block, now, takes_strides))
     }
 
     /// At the producer, whether each source generation has reached some neighbour.

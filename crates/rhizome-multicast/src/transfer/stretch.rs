@@ -18,6 +18,8 @@ use crate::trees::Size;
 
 /// The most by which a period stretches. A tick is then as long as a turn may be.
 const MOST: f32 = 2.5;
+/// A node that takes strides stretches its tick this far throughout.
+const STRIDE: f32 = 4.0;
 /// The most by which the schedule stretches. The last generation of the target load is then still due in time.
 const MOST_EXPECTED: f32 = 2.0;
 /// Fewer generations than this show the way from the producer, and not the pace.
@@ -33,6 +35,15 @@ pub(super) fn of_periods<B: Backend>(block: &Assembly<B>, now: Time) -> f32 {
         slowness(block, now, MOST)
     } else {
         1.0
+    }
+}
+
+/// The same for the tick and the reviews of a node that may take [strides](STRIDE).
+pub(super) fn of_tick<B: Backend>(block: &Assembly<B>, now: Time, takes_strides: bool) -> f32 {
+    if takes_strides && block.root().1 == Size::Large && !block.is_own() {
+        STRIDE
+    } else {
+        of_periods(block, now)
     }
 }
 

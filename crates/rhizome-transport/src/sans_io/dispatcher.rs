@@ -165,6 +165,7 @@ impl<R> Dispatcher<R> {
         let now = env.now();
         env.mesh().set_heavy_load(self.has_heavy_load());
         env.handle_timeout(now);
+        self.allowance.set_strides(env.mesh().takes_strides());
         self.vitals.note_turn(now);
         if !env.mesh().has_caught_up() {
             self.vitals.note_catching_up(now, Height::ZERO);

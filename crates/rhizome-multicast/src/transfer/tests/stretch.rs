@@ -18,7 +18,7 @@ fn unstarved_after(count: usize, pace_ms: u64) -> Node {
 
 impl Node {
     fn stretch(&self) -> Option<f32> {
-        self.transfer.stretch(self.now())
+        self.transfer.stretch(self.now(), false)
     }
 
     fn expects_ten_in_ms(&self) -> u128 {
@@ -32,6 +32,13 @@ fn periods_follow_the_pace_within_a_bound_and_only_in_the_middle_of_a_block() {
     assert_eq!(after(7, 4).stretch(), Some(1.0));
     assert_eq!(after(GENERATIONS - STRIPES, 4).stretch(), Some(1.0));
     assert_eq!(after(GENERATIONS, 4).stretch(), None);
+}
+
+#[test]
+fn strides_last_to_the_end_of_a_block_whatever_its_pace() {
+    let stride = |node: Node| node.transfer.stretch(node.now(), true);
+    let strides = [7, GENERATIONS - 1, GENERATIONS].map(|count| stride(after(count, 1)));
+    assert_eq!(strides, [Some(4.0), Some(4.0), None]);
 }
 
 #[test]
