@@ -31,3 +31,33 @@ A full node needed two operators to pin each other. Fifty followers took 200 pin
 A follower checks up to 64 signatures a second, which the simulator does not charge.
 
 **The first version gave false gaps.** A follower could not survey a sole producer's skips, so on a chain of odd heights it reported 31 gaps where members had none. Attestations now list the skips that the witness has proven.
+
+## What it came to
+
+Simulated without payloads, on the measured map, seed 7001, one run each: `scenarios/profiles/fleet.toml` with 200 validators, 3,000 wide and 7,000 narrow followers, 1,000 withholders among those, and 16 blocks.
+That took 84 minutes of CPU and 15 GB. It ran before attestations listed skips, and before a guest was spared the test for greed. The nodes that restart are left out here. The report's p99, over all owed deliveries, is 486 ms too.
+
+| | Median, ms | p99 | Slowest | Blocks' worth sent |
+|---|--:|--:|--:|--:|
+| Validators alone, in the same cities | 208 | 305 | 344 | 1.29 |
+| Validators with 398 guests | 236 | **316** | 429 | 2.28 |
+| Honest followers | 356 | **486** | 893 | 1.55 |
+
+The aims were a p99 of 530 ms, and 5 % at the validators. Their p99 rose by 3.6 %, but **their median by 13 %.** About half of that is the two slots: among 40 validators with no follower at all, setting those aside moved the mean from 211 to 222 ms (three seeds).
+We have not found the rest. Nearly every follower was within four links of a member, and the first link costs most: 105 ms at the median, against 12 for the second.
+
+**`polite` broke** at 357 downlinks. The eight worst were narrow followers that had restarted, and dropped 53 to 61 % while they caught up. All 510 had caught up within 4.9 s. The same load with followers as members broke `polite` before this change. The cause was not sought.
+
+With 16 validators, one slot each and 400 followers, one run each:
+
+| | Followers' median | p90 | p99 | Validators send | Verdict |
+|---|--:|--:|--:|--:|---|
+| As built | 367 | 538 | 637 | 1.75 | |
+| A guest takes every stripe from its member (`prototypes/reserved-links.patch`) | 380 | 495 | 633 | 2.33 | Guests have the block 50 to 90 ms sooner, but their uplinks are the limit. Not taken. |
+| That, and guests are not served last | 389 | 510 | 623 | 2.35 | No gain. |
+| That patch, and followers' loads count for 0.4 | 364 | 509 | 623 | 2.26 | Within the noise. |
+| That patch, and five parents with six guests | 369 | 477 | 592 | 2.33 | Not taken: slots would run out once a sixth of the followers have no open port, against three sevenths now. |
+
+Not built: giving the members' slots to wide followers. A rate is only a claim, so a liar could evict every honest guest.
+
+On real processes over loopback, one run each on busy cores, a follower was ready 0.4 s after its first start, or 22 s with a roster of 9.4 MB. A 404 took about 1 s, which is the members' period.

@@ -1,7 +1,7 @@
 //! A link, as routing sees it.
 
 use rhizome_link::PeerId;
-use rhizome_overlay::{Role, Roster};
+use rhizome_overlay::Roster;
 use rhizome_wire::wire::{Advert, STRIPES};
 
 use crate::neighbours::Neighbour;
@@ -41,8 +41,6 @@ pub(super) struct LinkCost {
     pub socket_lag: Option<u8>,
     /// What the neighbour's lack of stake counts against it as a first hop, in milliseconds.
     pub low_stake: f32,
-    /// This node is the neighbour's guest. Its share of that uplink serves nobody else, so load has no price.
-    pub is_reserved: bool,
 }
 
 impl LinkCost {
@@ -69,7 +67,6 @@ impl LinkCost {
             lag: scores.lag(neighbour.id),
             narrowness: on_path.saturating_sub(USUAL_STRIPE_TIME) as f32 / 1e3,
             low_stake: 0.0,
-            is_reserved: neighbour.role == Role::Open && !Roster::is_stranger(neighbour.id),
         }
     }
 

@@ -37,8 +37,6 @@ const ROOM: f32 = 14.0;
 const LATE_SCALE_MS: f32 = 60.0;
 /// What each stripe already taken from a neighbour counts against taking another from it.
 const SPREAD_MS: f32 = 3.0;
-/// What each stripe costs on a [reserved](LinkCost::is_reserved) link. The damping needs a price above 0.
-const RESERVED_STEP_MS: f32 = 0.1;
 /// A stripe taken over a narrow path is assumed to delay this many stripes of other nodes too.
 const TOLL: f32 = 3.0;
 /// A route that is better by the price of one stripe is taken once in this many reviews. All
@@ -166,9 +164,6 @@ impl Parents {
         let sound = inputs.links.values().filter(|link| !link.is_suspect);
         self.has_choice = sound.count() * 3 >= MAX_NEIGHBOURS;
         let mut prices = self.prices(inputs.heard);
-        for (slot, _) in inputs.links.iter().filter(|(_, link)| link.is_reserved) {
-            (prices.now[slot], prices.step[slot]) = (0.0, RESERVED_STEP_MS);
-        }
         let mut chosen = Chosen { changes: 0, is_unsettled: false };
         let first = rng.random_range(0..STRIPES);
         for stripe in (0..STRIPES).map(|i| (first + i) % STRIPES) {

@@ -96,7 +96,6 @@ mod tests {
         stripe_time: None,
         socket_lag: None,
         low_stake: 0.0,
-        is_reserved: false,
         penalty: 0.0,
     };
 
