@@ -4,6 +4,7 @@
 //! need not try. The reports that every link carries ten times a second measure that loss for free.
 //! The baseline is only a first guess: where it is too low, a limit finds out by experiment.
 
+use std::cell::OnceCell;
 use std::time::Duration;
 
 use super::limit::DROPS;
@@ -37,15 +38,19 @@ impl Baseline {
 #[derive(Default)]
 pub(super) struct Baselines {
     links: Slots<Baseline>,
+    /// The median loss of the known links, once it has been asked for since they last changed.
+    usual_loss: OnceCell<Option<f64>>,
 }
 
 impl Baselines {
     pub fn join(&mut self, slot: Slot) {
         self.links.insert(slot, Baseline::default());
+        self.usual_loss.take();
     }
 
     pub fn leave(&mut self, slot: Slot) {
         self.links.remove(slot);
+        self.usual_loss.take();
     }
 
     pub fn set_overall_loss(&mut self, slot: Slot, loss: f32) {
@@ -57,6 +62,7 @@ impl Baselines {
     /// Counts packets that travelled while the node was idle, the last of which waited for `queue`.
     pub fn record_idle(&mut self, slot: Slot, packets: u64, lost: u64, queue: Duration) {
         let Some(link) = self.links.get_mut(slot).filter(|_| packets > 0) else { return };
+        self.usual_loss.take();
         // A long gap must not wipe out what is known.
         let weight = (packets as f64).min(MEMORY / 4.0);
         link.packets = (link.packets + weight).min(MEMORY);
@@ -69,7 +75,8 @@ impl Baselines {
     pub fn loss(&self, slot: Slot) -> f64 {
         let Some(link) = self.links.get(slot) else { return 0.0 };
         let known = self.links.values().filter(|link| link.is_known());
-        let usual = median(known.map(|link| link.loss)).unwrap_or(link.overall.min(MOST_ASSUMED));
+        let usual = self.usual_loss.get_or_init(|| median(known.map(|link| link.loss)));
+        let usual = usual.unwrap_or(link.overall.min(MOST_ASSUMED));
         // Draw the link towards the others, by no more than chance could have moved it away.
         let error = (usual * (1.0 - usual) / (link.packets + 1.0)).sqrt();
         let own = usual.clamp(link.loss - error, link.loss + error);

@@ -186,7 +186,7 @@ impl Neighbourhood {
     ) -> impl Iterator<Item = (PeerId, Option<Grant>)> {
         let mut demand = requested;
         if demand.iter().all(|&count| count == 0) {
-            demand = std::array::from_fn(|slot| self.trees.subscriptions(slot).0);
+            demand = self.trees.stripes_taken();
         }
         let total = demand.iter().sum::<usize>().max(1) as f64;
         let grants = move || {

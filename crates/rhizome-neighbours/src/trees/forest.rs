@@ -106,6 +106,11 @@ impl Forest {
         self.route(stripe).map(|route| route.parent)
     }
 
+    /// The parent in each stripe that has one.
+    pub(super) fn parents(&self) -> impl Iterator<Item = Slot> {
+        (0..self.stripes).filter_map(|stripe| self.parent(stripe))
+    }
+
     /// The first of a stripe's [roots](Self::roots), which answers for the stripe.
     pub fn first_hop(&self, stripe: usize) -> Option<Slot> {
         self.roots(stripe).next()
@@ -144,7 +149,7 @@ impl Forest {
 
     /// In how many stripes a neighbour is this node's parent, and in how many its child.
     pub fn subscriptions(&self, slot: Slot) -> (usize, usize) {
-        let parent = (0..self.stripes).filter(|&stripe| self.parent(stripe) == Some(slot));
+        let parent = self.parents().filter(|&parent| parent == slot);
         let child =
             (0..self.stripes).filter(|&stripe| self.advertised(slot, stripe).is_subscription());
         (parent.count(), child.count())
@@ -235,7 +240,9 @@ impl Forest {
         match &mut self.role {
             Vantage::Producer(first_hops) => first_hops.review(now, roots, links, heard),
             Vantage::Relay(parents) => {
-                let inputs = Inputs { links, heard, subtrees, producer, tree_delay_ms, is_young };
+                let stripes = self.stripes;
+                let inputs =
+                    Inputs { stripes, links, heard, subtrees, producer, tree_delay_ms, is_young };
                 let chosen = parents.choose(now, elapsed, &inputs, rng);
                 self.is_unsettled = chosen.is_unsettled;
                 chosen.changes

@@ -387,6 +387,15 @@ impl Trees {
         counts.fold((0, 0), |sum, count| (sum.0 + count.0, sum.1 + count.1))
     }
 
+    /// In how many stripes each neighbour is this node's parent.
+    pub fn stripes_taken(&self) -> PerSlot<usize> {
+        let mut taken = PerSlot::<usize>::default();
+        for parent in self.forests().flat_map(Forest::parents) {
+            taken[parent] += 1;
+        }
+        taken
+    }
+
     /// Whether no neighbour has led to any expected producer through two refreshes of the adverts.
     pub fn poll_starved(&mut self, now: Time) -> bool {
         let is_fed = self.expected.is_empty() || self.forests().any(Forest::reaches_producer);

@@ -73,6 +73,8 @@ pub(super) struct Subtree {
 
 /// The inputs to [`Parents::choose`].
 pub(super) struct Inputs<'a> {
+    /// How many stripes the forest has.
+    pub stripes: usize,
     pub links: &'a Slots<LinkCost>,
     pub heard: &'a Slots<Advert>,
     pub subtrees: &'a [Subtree; STRIPES],
@@ -102,10 +104,13 @@ struct Stripe {
 }
 
 /// The cost of taking one more stripe from each neighbour, in milliseconds.
+#[derive(Default)]
 struct Prices {
     now: PerSlot<f32>,
     /// How much the price rises with each stripe taken.
     step: PerSlot<f32>,
+    /// How many stripes are taken.
+    taken: PerSlot<f32>,
 }
 
 pub(super) struct Parents {
@@ -166,7 +171,7 @@ impl Parents {
         let mut prices = self.prices(inputs.heard);
         let mut chosen = Chosen { changes: 0, is_unsettled: false };
         let first = rng.random_range(0..STRIPES);
-        for stripe in (0..STRIPES).map(|i| (first + i) % STRIPES) {
+        for stripe in (first..inputs.stripes).chain(0..first.min(inputs.stripes)) {
             let old = self.route(stripe).map(|route| route.parent);
             let current = old.and_then(|parent| self.route_via(parent, stripe, inputs));
             if let (Some(withdrawn), None) = (old, current) {
@@ -204,9 +209,11 @@ impl Parents {
                 chosen.changes += 1;
                 if let Some(slot) = old {
                     prices.now[slot] -= prices.step[slot];
+                    prices.taken[slot] -= 1.0;
                 }
                 if let Some(slot) = new {
                     prices.now[slot] += prices.step[slot];
+                    prices.taken[slot] += 1.0;
                 }
             }
             self.stripes[stripe].adopt(now, route);
@@ -237,7 +244,7 @@ impl Parents {
         let farthest = delay + f32::from(inputs.subtrees[stripe].delay);
         let excess = (farthest - 0.5 * inputs.tree_delay_ms).max(0.0);
         let late = excess * excess / (2.0 * LATE_SCALE_MS);
-        let stripes = self.stripes_from(parent) + f32::from(joining);
+        let stripes = prices.taken[parent] + f32::from(joining);
         weight * (delay + late) + prices.now[parent] + link.narrowness * (stripes + TOLL)
     }
 
@@ -249,19 +256,17 @@ impl Parents {
         let usual_step = median(heard.values().map(stripe_ms)).unwrap_or(0.0);
         let usual_price = median(heard.values().map(price)).unwrap_or(0.0);
 
-        let mut prices = Prices { now: PerSlot::default(), step: PerSlot::default() };
+        let mut prices = Prices::default();
+        for route in self.stripes.iter().filter_map(|stripe| stripe.route) {
+            prices.taken[route.parent] += 1.0;
+        }
         for (slot, advert) in heard.iter() {
-            let taken = self.stripes_from(slot);
+            let taken = prices.taken[slot];
             let least = usual_price - (BARGAIN_STRIPES - taken) * usual_step;
             prices.now[slot] = price(advert).max(least.min(usual_price * 2.0)) + taken * SPREAD_MS;
             prices.step[slot] = stripe_ms(advert).max(usual_step / 2.0) + SPREAD_MS;
         }
         prices
-    }
-
-    fn stripes_from(&self, parent: Slot) -> f32 {
-        let routes = self.stripes.iter().filter_map(|stripe| stripe.route);
-        routes.filter(|route| route.parent == parent).count() as f32
     }
 
     fn route_via(&self, parent: Slot, stripe: usize, inputs: &Inputs<'_>) -> Option<Route> {
