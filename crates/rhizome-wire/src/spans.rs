@@ -31,7 +31,12 @@ impl Spans {
 
     /// Whether the set has this height.
     pub fn contains(&self, height: Height) -> bool {
-        self.0.range(..=height).next_back().is_some_and(|(_, &last)| height <= last)
+        self.covers(height..=height)
+    }
+
+    /// Whether it has all these heights.
+    pub fn covers(&self, span: Span) -> bool {
+        self.0.range(..=span.start()).next_back().is_some_and(|(_, last)| span.end() <= last)
     }
 
     /// The highest height in the set.
@@ -76,8 +81,7 @@ impl Spans {
     /// Adds heights. Returns whether any is new.
     pub fn insert(&mut self, span: Span) -> bool {
         let (mut first, mut last) = span.into_inner();
-        let covers = |(_, &end): (_, &Height)| last <= end;
-        if first > last || self.0.range(..=first).next_back().is_some_and(covers) {
+        if first > last || self.covers(first..=last) {
             return false;
         }
         while let Some((&start, &end)) = self.0.range(..=last.plus(1)).next_back()

@@ -27,6 +27,13 @@ struct Line {
     misses: u32,
 }
 
+impl Line {
+    fn fresh(&self, now: Time) -> Option<&Post> {
+        let (at, post) = self.heard.as_ref()?;
+        (now - *at < FRESH_FOR).then_some(post)
+    }
+}
+
 /// Only members that this node has asked have a line.
 #[derive(Default)]
 pub(super) struct Roll {
@@ -58,8 +65,7 @@ impl Roll {
     }
 
     pub fn fresh(&self, now: Time, member: &PublicKey) -> Option<&Post> {
-        let (at, post) = self.lines.get(member)?.heard.as_ref()?;
-        (now - *at < FRESH_FOR).then_some(post)
+        self.lines.get(member)?.fresh(now)
     }
 
     /// A member's last post, however old.
@@ -68,7 +74,7 @@ impl Roll {
     }
 
     pub fn all_fresh(&self, now: Time) -> impl Iterator<Item = &Post> {
-        self.lines.keys().filter_map(move |member| self.fresh(now, member))
+        self.lines.values().filter_map(move |line| line.fresh(now))
     }
 
     /// A member's last post, however old, unless the member has stopped answering.

@@ -68,7 +68,7 @@ impl<B: Backend> Mesh<B> {
         let config = &self.config;
         let links = &mut self.multicast.links();
         let position = table.position();
-        let (newest, lead) = (self.polls.newest(position), self.polls.lead(position));
+        let (newest, lead) = self.polls.newest(position);
         let named = self.bulletins.handle_upkeep::<B>(now, config, (position, newest), links);
         table.save_entered(now);
         self.events.extend(self.bulletins.poll_save(now).map(Event::Bulletins));

@@ -51,16 +51,16 @@ impl Polls {
     /// one pin only if that producer is none of them.
     fn floor(&self, table: &Table) -> Height {
         let (read, near) = (&self.witnesses, table.position().end_of_near_terms());
-        let floor_of = |fewest| read.highest(Answer::lowest_floor, (fewest, near), &self.asker);
+        let floor = read.highest(Answer::lowest_floor, near, &self.asker);
         if !self.is_second_hand() {
-            return floor_of(2);
+            return floor.by_two;
         }
         let is_backed = |&(fewest, floor): &(usize, Height)| {
             let producer = table.roster().sole_producer(floor.0);
             table.position().rests_on_trust(floor)
                 && producer.is_some_and(|key| fewest > 1 || !read.panel.set.contains(&key))
         };
-        let mut floors = [1, 2].into_iter().map(|fewest| (fewest, floor_of(fewest)));
+        let mut floors = [(1, floor.by_enough), (2, floor.by_two)].into_iter();
         floors.find(is_backed).map_or(Height::ZERO, |(_, floor)| floor)
     }
 
@@ -98,7 +98,7 @@ impl Polls {
     fn is_attested(&self, test: impl Fn(&Answer) -> bool) -> bool {
         let passing = self.witnesses.answers().filter(|(_, answer)| test(answer));
         let (passing, panel) = (Vec::from_iter(passing.map(|(key, _)| key)), &self.witnesses.panel);
-        let others = panel.others();
+        let others = &panel.others;
         panel.set.is_third(|key| passing.contains(key))
             || others.is_empty() && !panel.set.is_empty()
             || others.is_quorum(|key| passing.contains(key))

@@ -84,16 +84,19 @@ impl Holdings<'_> {
     /// so that no producer's surplus hides the chain's blocks.
     pub fn newest(&self, held: &[Span]) -> impl Iterator<Item = Height> {
         let position = self.table.position();
-        let mut left = [READY_WINDOW.min(self.table.retain()); 2];
+        let window = READY_WINDOW.min(self.table.retain());
+        let mut left = [window; 2];
         let heights =
             held.iter().flat_map(|span| (span.start().0..=span.end().0).rev().map(Height));
+        let is_entered = |span: &Span| {
+            position.is_wholly_entered(self.table.edge().max(*span.start())..=*span.end())
+        };
         // No honest answer lists more than a table can have above its newest blocks.
-        heights.take(4 * MAX_HEIGHTS).take_while(|&height| height > self.table.edge()).filter(
-            move |&height| {
-                let left = &mut left[usize::from(position.is_entered(height))];
-                std::mem::replace(left, left.saturating_sub(1)) > 0
-            },
-        )
+        let most = if held.iter().all(is_entered) { window } else { 4 * MAX_HEIGHTS };
+        heights.take(most).take_while(|&height| height > self.table.edge()).filter(move |&height| {
+            let left = &mut left[usize::from(position.is_entered(height))];
+            std::mem::replace(left, left.saturating_sub(1)) > 0
+        })
     }
 }
 

@@ -617,22 +617,18 @@ impl Polls {
         self.witnesses.awaited(stuck, since, &self.asker)
     }
 
-    /// The highest height at or above which most members hold a block, or 0.
-    pub fn newest(&self, position: &Position) -> Height {
-        self.newest_of(1, position)
-    }
-
-    /// The same if it may take the node across a term that producers share, or 0. No single peer may, and nor may
-    /// pins unless the node prunes by its host.
-    pub fn lead(&self, position: &Position) -> Height {
-        let may_lead = position.has_host() || !self.is_second_hand();
-        if may_lead { self.newest_of(2, position) } else { Height::ZERO }
-    }
-
-    fn newest_of(&self, fewest: usize, position: &Position) -> Height {
+    /// The highest height at or above which most members hold a block, or 0. With it comes the *lead*: the same if it may
+    /// take the node across a term that producers share, or 0. No single peer may, and nor may pins unless the node
+    /// prunes by its host.
+    pub fn newest(&self, position: &Position) -> (Height, Height) {
         let near = position.end_of_near_terms();
-        let reads = std::iter::once(&self.witnesses).chain(self.vouchers());
-        reads.map(|read| read.newest(fewest, near, &self.asker)).max().unwrap_or(Height::ZERO)
+        let may_lead = position.has_host() || !self.is_second_hand();
+        let (mut newest, mut lead) = (Height::ZERO, Height::ZERO);
+        for read in std::iter::once(&self.witnesses).chain(self.vouchers()) {
+            let reached = read.newest(near, &self.asker);
+            (newest, lead) = (newest.max(reached.by_enough), lead.max(reached.by_two));
+        }
+        (newest, if may_lead { lead } else { Height::ZERO })
     }
 }
 

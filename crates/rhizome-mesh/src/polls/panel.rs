@@ -51,6 +51,8 @@ pub(super) enum Kind {
 pub(super) struct Panel {
     pub kind: Kind,
     pub set: WitnessSet,
+    /// The set without this node.
+    pub others: WitnessSet,
     /// Those of the set that this node can ask.
     pub members: Vec<(PeerId, PublicKey)>,
     pub me: PublicKey,
@@ -138,14 +140,16 @@ impl Panel {
         let (set, are_peers) = nearest.unwrap_or((all, false));
         members.retain(|(_, key)| set.contains(key));
         let (kind, me) = (Kind::Pins { are_peers }, config.identity.key());
-        Panel { kind, set, members, me, has_vote: false, writers: Vec::new() }
+        let others = set.filter(|key| *key != me);
+        Panel { kind, set, others, members, me, has_vote: false, writers: Vec::new() }
     }
 
     fn new(kind: Kind, set: WitnessSet, config: &Config) -> Panel {
         let me = config.identity.key();
-        let others = set.keys().filter(|key| *key != me);
-        let members = others.filter_map(|key| Some((config.roster.find(&key)?, key))).collect();
-        Panel { kind, has_vote: set.contains(&me), set, members, me, writers: Vec::new() }
+        let others = set.filter(|key| *key != me);
+        let members =
+            others.keys().filter_map(|key| Some((config.roster.find(&key)?, key))).collect();
+        Panel { kind, has_vote: set.contains(&me), set, others, members, me, writers: Vec::new() }
     }
 
     /// Whether the members answer only once they are up to date themselves.
@@ -156,11 +160,6 @@ impl Panel {
     /// Whether the members go by this node's word in turn, since no other member is public.
     pub fn is_of_dependants(&self, roster: &Roster) -> bool {
         matches!(self.kind, Kind::Filed | Kind::Sample) && roster.public_len() < 2
-    }
-
-    /// The set without this node.
-    pub fn others(&self) -> WitnessSet {
-        self.set.filter(|key| *key != self.me)
     }
 
     pub fn key_of(&self, member: PeerId) -> Option<PublicKey> {
@@ -225,11 +224,11 @@ impl Panel {
 
     /// Whether they are half of the others as well, whatever this node weighs.
     pub fn can_lead(&self, votes: Votes<'_>) -> bool {
-        let others = self.others();
-        !others.is_empty()
+        !self.others.is_empty()
             && match self.kind {
                 Kind::Epoch(_) | Kind::Filed | Kind::Sample => {
-                    others.is_half(votes) && self.set.is_most(|key| *key == self.me || votes(key))
+                    self.others.is_half(votes)
+                        && self.set.is_most(|key| *key == self.me || votes(key))
                 }
                 Kind::Pins { .. } => self.is_enough(votes, false),
             }
@@ -243,7 +242,7 @@ impl Panel {
             Kind::Epoch(_) | Kind::Filed | Kind::Sample => {
                 let is_lost = !self.has_vote && !is_settled;
                 self.set.is_over_a_third(|key| *key != self.me && votes(key))
-                    || is_lost && self.others().is_quorum(votes)
+                    || is_lost && self.others.is_quorum(votes)
             }
             Kind::Pins { are_peers: false } => {
                 WitnessSet::of_equals(self.members.iter().map(|&(_, key)| key)).is_most(votes)
@@ -254,7 +253,7 @@ impl Panel {
 
     /// How many other members have voted, and how many would be `enough`.
     pub fn progress(&self, votes: Votes<'_>, enough: impl Fn(Votes<'_>) -> bool) -> (usize, usize) {
-        let (agreed, needed) = self.others().progress(votes, enough);
+        let (agreed, needed) = self.others.progress(votes, enough);
         (agreed, needed.max(1))
     }
 }

@@ -1,6 +1,7 @@
 //! The answers of one panel, and the rounds of polls that get them.
 
-use std::cmp::Reverse;
+use std::cell::Cell;
+use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -28,6 +29,14 @@ pub(crate) enum Word {
     Tentative,
     /// All of the majority are settled, so a block that they lack was never confirmed.
     Settled,
+}
+
+/// The highest height that members have reached, or 0.
+#[derive(Clone, Copy)]
+pub(super) struct Reached {
+    pub by_enough: Height,
+    /// By enough, and by at least two.
+    pub by_two: Height,
 }
 
 /// What decides whose votes are enough for this node.
@@ -217,7 +226,13 @@ impl Read {
                 |vote: &Answer| asker.counts(vote, since) && (vote.is_settled || !must_be_settled);
             self.is_enough(asker, &self.those(|voter| &voter.agreed, counts))
         };
-        is_met(true).then_some(Word::Settled).or_else(|| is_met(false).then_some(Word::Tentative))
+        let mut agreed = self.voters.values().filter_map(|voter| voter.agreed.as_ref());
+        if is_met(true) {
+            Some(Word::Settled)
+        } else {
+            let has_others = agreed.any(|vote| !vote.is_settled && asker.counts(vote, since));
+            (has_others && is_met(false)).then_some(Word::Tentative)
+        }
     }
 
     /// Why it is not.
@@ -315,33 +330,34 @@ impl Read {
         weighed.into_iter().rev().map(|(_, height)| height).collect()
     }
 
-    /// The highest height at or above which enough members hold a block, and at least so many, or 0. Members of any
+    /// The highest height at or above which enough members hold a block. Members of any
     /// epoch count, since the node may need their word to catch up on that epoch. It takes more of them beyond the `near` terms.
-    pub fn newest(&self, fewest: usize, near: Height, asker: &Asker) -> Height {
-        self.highest(|answer| Some(*answer.held.first()?.end()), (fewest, near), asker)
+    pub fn newest(&self, near: Height, asker: &Asker) -> Reached {
+        self.highest(|answer| Some(*answer.held.first()?.end()), near, asker)
     }
 
     /// The same for any height that an answer has `reached`.
     pub fn highest(
         &self,
         reached: fn(&Answer) -> Option<Height>,
-        (fewest, near): (usize, Height),
+        near: Height,
         asker: &Asker,
-    ) -> Height {
-        let answers = self.answers().filter_map(|(key, answer)| Some((key, reached(answer)?)));
-        let answers = Vec::from_iter(answers);
+    ) -> Reached {
+        let answers =
+            at_once(self.answers().filter_map(|(key, answer)| Some((key, reached(answer)?))));
         let mut heights = Vec::from_iter(answers.iter().map(|&(_, height)| height));
         heights.sort_unstable_by_key(|&height| Reverse(height));
-        let Some(&highest) = heights.get(fewest - 1) else { return Height::ZERO };
+        let second = heights.get(1).copied().unwrap_or(Height::ZERO);
         // Most members agree, and each test weighs the whole panel.
         heights.dedup();
         let too_high = heights.partition_point(|&height| {
             let votes =
-                &among(answers.iter().filter(|it| it.1 >= height).map(|&(key, _)| key).collect());
+                &among(at_once(answers.iter().filter(|it| it.1 >= height).map(|&(key, _)| key)));
             !self.panel.can_lead(votes)
                 || height > near && !self.panel.can_lead_far(votes, asker.is_settled)
         });
-        heights.get(too_high).map_or(Height::ZERO, |&height| height.min(highest))
+        let by_enough = heights.get(too_high).copied().unwrap_or(Height::ZERO);
+        Reached { by_enough, by_two: by_enough.min(second) }
     }
 
     /// Makes this node's answer list all that its majority as of that time would not deny. The node can be up to date
@@ -378,14 +394,34 @@ impl Read {
         test: impl Fn(&Answer) -> bool,
     ) -> impl Fn(&PublicKey) -> bool {
         let passes = |voter| kind(voter).as_ref().is_some_and(|vote| vote.is_vote && test(vote));
-        among(self.voters.iter().filter(|(_, voter)| passes(voter)).map(|(key, _)| *key).collect())
+        among(at_once(self.voters.iter().filter(|(_, voter)| passes(voter)).map(|(key, _)| *key)))
     }
 }
 
-/// Whether a key is one of these, which are in order. Every upkeep weighs the whole panel several times, and a search
-/// of the voters for each member would touch all their records each time.
+/// Whether a key is one of these, which are in order. Every upkeep weighs the whole panel several times, in the same
+/// order, so each search goes on from the last unless the key is lower.
 fn among(keys: Vec<PublicKey>) -> impl Fn(&PublicKey) -> bool {
-    move |key| keys.binary_search(key).is_ok()
+    let passed = Cell::new(0);
+    move |key| {
+        if keys[..passed.get()].last().is_some_and(|last| last >= key) {
+            passed.set(0);
+        }
+        while let Some(next) = keys.get(passed.get()) {
+            let order = next.cmp(key);
+            passed.set(passed.get() + usize::from(order != Ordering::Greater));
+            if order != Ordering::Less {
+                return order == Ordering::Equal;
+            }
+        }
+        false
+    }
+}
+
+/// Collects a filter's items with one allocation.
+fn at_once<T>(items: impl Iterator<Item = T>) -> Vec<T> {
+    let mut all = Vec::with_capacity(items.size_hint().1.unwrap_or(0));
+    all.extend(items);
+    all
 }
 
 impl Voter {
@@ -426,5 +462,19 @@ impl Voter {
             agree(met);
         }
         self.awaited.get_or_insert_with(|| latest.clone());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_voter_is_found_whatever_was_asked_before() {
+        let voters = [1, 2, 4, 6];
+        let votes = among(voters.map(|id| PublicKey([id; 32])).into());
+        for id in (0..8).flat_map(|first| (0..8).flat_map(move |second| [first, second])) {
+            assert_eq!(votes(&PublicKey([id; 32])), voters.contains(&id));
+        }
     }
 }

@@ -122,7 +122,9 @@ impl Table {
                 let previous = self.signed_previous(entry).max(self.before(entry.height()));
                 (previous > Height::ZERO).then(|| entry.height().0 - previous.0)
             });
-        longest_step(steps).unwrap_or(0)
+        // Unless a header skips, all steps are alike.
+        let is_dense = self.entries.skipping(Height::ZERO).next().is_none();
+        longest_step(steps.take(if is_dense { 1 } else { STEPS })).unwrap_or(0)
     }
 
     /// Puts the skip from `previous` to a block on probation, if it is a leap. Returns whether that is news.

@@ -6,6 +6,8 @@
 //!
 //! `docs/guarantees.md` lists what each answer rests on.
 
+use std::cell::LazyCell;
+
 use rhizome_link::Time;
 use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::{BlockName, Height};
@@ -76,10 +78,16 @@ impl Table {
         let inherited = self.inherited.iter().filter(|block| self.offers(block));
         let all = (listed.map(|entry| (entry.height(), entry.listed_at)))
             .chain(inherited.map(|block| (block.header.height(), block.stored_at)));
-        let (limit, newest_since) = (self.position.limit(), self.newest_since());
-        let newest = all.filter(|&(height, at)| height <= limit || Some(at) >= newest_since);
-        let heights = self.entries.resting().chain(newest.map(|(height, _)| height..=height));
-        spans::cover(heights.collect(), usize::MAX)
+        let (limit, newest_since) = (self.position.limit(), LazyCell::new(|| self.newest_since()));
+        let newest = all.filter(|&(height, at)| height <= limit || Some(at) >= *newest_since);
+        let mut held = Vec::from_iter(self.entries.resting());
+        for (height, _) in newest {
+            match held.last_mut().filter(|run| run.end().plus(1) == height) {
+                Some(run) => *run = *run.start()..=height,
+                None => held.push(height..=height),
+            }
+        }
+        spans::cover(held, usize::MAX)
     }
 
     /// Since when the newest blocks have come, if they all have since the horizon last fell. A position that was far
