@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Runs real nodes that get no block, and prints what one costs: CPU, wake-ups and datagrams.
 
-    unshare --net scripts/idle.py target/release/rhizome [NODES]
+    unshare --net scripts/idle.py target/release/rhizome [NODES [BLOCKS]]
 
 It needs root, `ip` and `nft`, and a network namespace of its own, where it drops 30 % of the datagrams.
+BLOCKS small blocks are published beforehand, since a node that holds a window has more to review.
 Of over 64 nodes, those that are no witnesses are listed apart, since a large network is made of those.
 """
 
@@ -66,12 +67,15 @@ def is_ready(node: int) -> bool:
         return False
 
 
-def measure(pids: list[int]) -> None:
+def wait_until_ready(count: int) -> None:
     deadline = time.monotonic() + 120
-    while not all(map(is_ready, range(len(pids)))):
+    while not all(map(is_ready, range(count))):
         if time.monotonic() > deadline:
             sys.exit("the nodes are not all ready after two minutes")
         time.sleep(1)
+
+
+def measure(pids: list[int]) -> None:
     time.sleep(SETTLE_S)
     before, began = meters(pids), time.monotonic()
     time.sleep(MEASURE_S)
@@ -88,6 +92,7 @@ def measure(pids: list[int]) -> None:
 
 def main() -> None:
     binary, count = sys.argv[1], int(sys.argv[2]) if len(sys.argv) > 2 else 100
+    blocks = int(sys.argv[3]) if len(sys.argv) > 3 else 0
     if [link["ifname"] for link in json.loads(run("ip", "-j", "link", "show", "up")) if link]:
         sys.exit("run this under `unshare --net`")
     run("ip", "link", "set", "lo", "up")
@@ -101,6 +106,10 @@ def main() -> None:
             for node in range(count):
                 config, api = f"{directory}/node-{node}/rhizome.toml", f"127.0.0.1:{PORT + node}"
                 nodes.append(subprocess.Popen([binary, "run", "--config", config, "--api", api], stderr=subprocess.DEVNULL))
+            wait_until_ready(count)
+            producer = ["--config", f"{directory}/node-0/rhizome.toml", "--api", f"127.0.0.1:{PORT}"]
+            for block in range(blocks):
+                run(binary, "publish", *producer, "-", text=f"{block:1000}")
             measure([process.pid for process in nodes])
         finally:
             for process in nodes:
