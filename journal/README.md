@@ -151,6 +151,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [On crowded machines](crowding.md) | current | |
 | [The packet thread on a beat](beat.md) | current | |
 | [Idling](idling.md) | current | |
+| [The upkeep](upkeep.md) | current | |
 | [Checking stored blocks](scrubbing.md) | current | |
 | [A new roster is prepared off the packet thread](roster-aside.md) | current | |
 | [Live blocks first for the disk, and the validator for the API](disk-and-readers.md) | current | |
