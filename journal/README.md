@@ -32,6 +32,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Datagrams](datagrams.md) | current | |
 | [Thrift](thrift.md) | current | |
 | [What the compact format's seeds showed](seeds-of-the-compact-format.md) | current | |
+| [What the seeds of slack and lean showed](seeds-of-slack-and-lean.md) | current | |
 | [Sparse pieces, patient leaves and the compact format](sparse-pieces.md) | current | |
 | [Marks in place of heights](height-marks.md) | current | |
 | [Cheap leaves: built, measured and not taken](cheap-leaves.md) | current | |

@@ -122,7 +122,7 @@ Everything else lies on a plateau. What one rule saves, another sends.
 | With `lean` | 1,010 ± 6 | 1,186 | 1,315 | 320 | 19,419 |
 
 The first two and the last gained nothing by themselves on the quickest set of machines, at 859 ms, and cost 560 datagrams. That is why the other two are there.
-`lean` has not met the fault tests or the attacks. An attacker that slows a block now stretches its victims' timeouts, by up to 380 ms at the target load.
+Since [it met the fault tests](seeds-of-slack-and-lean.md), nothing stretches at a node with cores to spare. An attacker that slows a block can still stretch a crowded victim's timeouts, by up to 380 ms at the target load.
 
 **One change needs no switch.** Each upkeep weighed the witnesses' vouchers a dozen times, with a search of a tree for each member. Those functions took about 7 ms a block in one release profile, and 3 in one after the change.
 A build without whole-program optimisation had shown 33, and other peaks that were not real. Profile the build that ships.
