@@ -218,7 +218,11 @@ impl Probe {
         let packets = packets_in(INTERVAL).clamp(TRAIN_PACKETS.0, TRAIN_PACKETS.1);
         // A smaller step needs a longer train to build a queue or to empty a policer's bucket.
         let packets_left = if purpose == Purpose::Check { 2 * packets } else { packets };
-        let packets_left = packets_left.max(packets_in(shortest));
+        // Only disputed trains lead so far beyond the rate. If that is right, even a brief train makes a queue
+        // that shows, and a long one would be mostly dropped.
+        let is_far = rate >= 4.0 * limit.rate() && shortest <= INTERVAL;
+        let packets_left =
+            if is_far { packets_left } else { packets_left.max(packets_in(shortest)) };
         self.train = Some(Train { purpose, rate, packets_left, run: packets.div_ceil(RUNS) });
         if self.next.is_none() {
             (self.searched, self.guess_loss) = (0, 0.0);

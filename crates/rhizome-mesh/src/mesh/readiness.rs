@@ -9,6 +9,7 @@ use rhizome_link::{PeerId, Time};
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::messages::ReplyPath;
 use rhizome_multicast::slot::Sender;
+use rhizome_multicast::time::LIVE_FOR;
 use rhizome_overlay::Standing;
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Frame, Inventory, MAX_ASKED, MAX_HEIGHTS, Phase, Poll, Vouchers};
@@ -184,7 +185,12 @@ impl<B: Backend> Mesh<B> {
                 || !may_matter(entry);
             // An offer names only a height, so it may be of another block where members are known to have one.
             let has_other = entry.is_spoilt() || !entry.refused.is_empty();
-            let do_most_offer = holders.len() * 2 > neighbours && !has_other;
+            // A block that came too early to be live spreads by pulls, and some nodes are always its last.
+            let is_spreading = self.polls.is_settled()
+                && !may_matter(entry)
+                && entry.failures == 0
+                && block.is_some_and(|block| now - block.opened_at() < LIVE_FOR);
+            let do_most_offer = holders.len() * 2 > neighbours && !has_other && !is_spreading;
             if entry.is_held() {
                 entry.counts()
             } else {

@@ -68,6 +68,8 @@ pub(super) struct View<'a, B: Backend> {
     pub wander: Duration,
     /// The node waits far longer for its cores than its neighbours do.
     pub is_slow: bool,
+    /// How long pieces have usually waited in the node's socket, in milliseconds.
+    pub usual_lag_ms: f32,
 }
 
 impl<'a, B: Backend> View<'a, B> {
@@ -97,6 +99,7 @@ impl<'a, B: Backend> View<'a, B> {
             socket_lag,
             wander,
             is_slow: around.strain.is_slow(),
+            usual_lag_ms: around.socket.usual_ms(),
         }
     }
 
