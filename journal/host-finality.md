@@ -65,4 +65,4 @@ Of the first 150 mixes of the seventh edition, four broke a promise. None of the
 | 25 | `polite` | Two downlinks of 200 Mbit/s dropped up to 31 %. The run's only large blocks were two of a spammer's, and the second came after the third block. Each was over in 0.6 s, and the node that dropped most never cut its limit. |
 | 30 | `polite` | An uplink dropped 71 %. Its node had lost its saved rate with its disk, and searched again while one of its two neighbours was paused. Trains of padding doubled up to 1,600 Mbit/s on a line of 300 before one counted as congested. The blocks were tiny, so that padding was most of the traffic. |
 
-Neither finality nor a wrong answer has a part in the last three. With `slack` and `lean` the seeds break the same promises, with drops of 22 and 16 %. None is cured.
+Neither finality nor a wrong answer has a part in the last three. With `slack` and `lean` the seeds break the same promises, with drops of 22 and 16 %. That was at `232677db`, and they were not played after `e8c33b81`, which shortens such trains.

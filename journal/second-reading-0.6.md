@@ -94,7 +94,7 @@ The tests of the nine stay expected failures, since they mark where the guarante
 
 ## A later reading
 
-Another model, which wrote none of the changes, compared the tests of `aac0989f` with those of `350248d2`. A script listed each test and assertion that had vanished, and it read every test, scenario and checker from which lines were removed. Verdicts are model-labelled.
+Another model, which wrote none of the changes, compared the tests of `aac0989f` with those of `e8c33b81`. A script listed each test and assertion that had vanished, and it read every test, scenario and checker from which lines were removed. Verdicts are model-labelled.
 **No limit was raised, and no passing test became an expected failure.**
 
 | Test | Change | Verdict |
@@ -109,7 +109,7 @@ Another model, which wrote none of the changes, compared the tests of `aac0989f`
 | Two pairs of tests with and without `slack` | Merged | The stricter of each stays. |
 | The unit tests of `brake.rs` and `by_starvation.rs`, and two assertions with a switch off | Deleted with their code | True. `trains_outlast_the_jitter_*` and the test of rhythms cover what replaced them. |
 | `a_node_that_is_too_slow_for_its_line_*` | An expected failure now passes. | Stricter, with the same seeds and limit. |
-| The expected failures of CP6 and NE2 | Seed 88 goes first; eight seeds for one | As strict. |
+| The expected failures of CP6 and NE2 | A seed that breaks goes first; eight seeds for one | As strict. |
 | The unit tests of stretched periods | Their node has waited for a core. | True of the narrower rule, and a new test has the other case. |
 | `openapi.rs` | A field may be described by `additionalProperties`. | As strict: a field that neither describes still fails. |
 | The mesh's unit tests, the checker's envelope, and the origins of old directories | | Mechanical. |
@@ -121,6 +121,7 @@ Another model, which wrote none of the changes, compared the tests of `aac0989f`
 | Frame `35`, names as guessed | Sound. The digest covers each name's height, hash, skip and flags, a page counts only against a guess that is still owed, and a wrong guess gets an ordinary page. A liar gains nothing that it could not say in names. |
 | `f2b0e778`, the tail's headers | Sound. An inventory bounds the requests, and such a header still needs most neighbours' offers to enter. [A hole beside it](retention-by-time.md#a-neighbour-that-is-still-fetching) lost young blocks, and is cured. |
 | Attestations | No way to a false 404 or "ready" was found. An answer counts as of the follower's own token, whose nonces come from the process's seed. An office names a set and no epoch, so votes of two epochs with one set can be counted together, which members never do. That costs margin only if a witness is faulty too. |
+| The cheaper upkeep (`b092a2f0`), and "ready" beside an early block (`e8c33b81`) | No changed answer was found in the first. The second excuses a block only while settled witnesses show that the node lacks no confirmed one. |
 | A roster that is prepared aside | The check for disowned blocks reads a copy of the log, so [OP5](bugs/op5-reload-misses-the-block-being-signed.md)'s gap is longer by the time that a roster takes to judge and prepare. |
 
 ### On real processes

@@ -34,9 +34,10 @@ One for D1 handed a header over only where the gate had none, which would have l
 | 210,000 to 210,120 | These cures, without those of the witnesses and of retention | 18,533 | 210,089 and 210,110, by [the 409 of a producer without a record](bugs/wiped-producer-refuses-confirmed-bytes.md), which has since been cured |
 | 220,000 to 220,941 | `e801770e`, with all of them | 138,251 | **None of 942** |
 | 220,942 to 221,253 | `9fd09a6e`, with the compact format and vouchers | 39,276 | 221,055, by [a ninth cause](#a-ninth-cause), which has since been cured |
-| 600 from 221,254 on | `232677db`; 120 of them with young blocks kept | 83,675 | 221,542, by [a tenth cause](#a-tenth-cause), which has since been cured |
+| 221,254 to 222,133 | `232677db`; 280 of them with young blocks kept | 129,259 | 221,542, by [a tenth cause](#a-tenth-cause), which has since been cured |
+| 222,134 to 222,193 | `c589b307` and the change of `f54cf781`; 40 with young blocks kept | 11,039 | None of 60 |
 
-A history took 3.7 s of CPU on a crowded machine, so 5,000 need about five core-hours. **Only 1,854 have been played,** and two of the last 912 stalled, each by a new cause. So further causes are likely.
+A history took 3.7 s of CPU on a crowded machine, so 5,000 need about five core-hours. **Only 2,194 have been played,** since the machine had no time to spare. Two of the last 1,252 stalled, each by a new cause. So further causes are likely.
 
 ## A ninth cause
 
