@@ -30,10 +30,10 @@ const WANTED_AT_ONCE: [usize; 2] = [4, 8];
 const ANSWER_WITHIN: Duration = Duration::from_millis(500);
 /// An offer is given up after so many requests. At 30 % loss each way, one in 50,000 is.
 const MAX_TRIES: u8 = 16;
-/// A request for a page is repeated this often, since a neighbour with no news does not answer.
-const RENEW_EVERY: Duration = Duration::from_secs(1);
-/// The pause that each entry of a page earns. A new link lists 3,000 members in half a minute.
-const REST_PER_ENTRY: Duration = Duration::from_millis(10);
+/// A request for a page is repeated this often. It may be lost, and a neighbour with no news does not answer.
+const RENEW_EVERY: Duration = Duration::from_millis(400);
+/// The most places that one page covers, those that it leaves out included.
+const MAX_PLACES: usize = 256;
 
 /// A neighbour says that it has a report which this node lacks.
 struct Offer {
@@ -114,9 +114,9 @@ impl Exchange {
     /// The pages that neighbours wait for.
     pub fn poll_pages(&mut self, log: &Log, roster: &Roster) -> Vec<(PeerId, ReportList)> {
         let mut pages = Vec::new();
-        for Partner { peer, awaits, .. } in self.partners.values_mut() {
+        for (slot, Partner { peer, awaits, .. }) in self.partners.iter_mut() {
             let page = Lane::ALL.into_iter().find_map(|lane| {
-                let page = page(log, (lane, awaits[lane as usize]?), *peer, roster)?;
+                let page = page(log, (lane, awaits[lane as usize]?), (slot, *peer), roster)?;
                 awaits[lane as usize] = None;
                 Some(page)
             });
@@ -130,7 +130,7 @@ impl Exchange {
         now: Time,
         from: Slot,
         list: &ReportList,
-        log: &Log,
+        log: &mut Log,
         (me, roster): (PeerId, &Roster),
     ) {
         let Some(readings) = self.readings(from) else { return };
@@ -138,13 +138,13 @@ impl Exchange {
         if !reading.is_awaited || list.after != reading.through || list.through <= list.after {
             return;
         }
-        let rest = REST_PER_ENTRY * list.entries.len() as u32;
-        (reading.through, reading.ask_at, reading.is_awaited) = (list.through, now + rest, false);
+        (reading.through, reading.ask_at, reading.is_awaited) = (list.through, now, false);
         for (key, serial) in &list.entries {
             let Some(member) = roster.find_prefix(key) else {
                 readings[list.lane as usize].unknown_from.get_or_insert(list.after);
                 continue;
             };
+            log.record_holder(from, member, *serial);
             if log.lacks(member, *serial) {
                 // Nobody takes this node's next report until it knows the number of its last.
                 let lane = if member == me { Lane::Moves } else { list.lane };
@@ -165,6 +165,16 @@ impl Exchange {
         let offers = readings.flat_map(|reading| &mut reading.offers);
         let asked = offers.filter(|offer| offer.member == member);
         asked.filter_map(|offer| offer.asked_at.take()).count() > 0
+    }
+
+    /// Tells the log which neighbours have offered a member's report, once that is held.
+    pub fn record_holders(&self, member: PeerId, log: &mut Log) {
+        for (slot, partner) in self.partners.iter() {
+            let offers = partner.readings.iter().flatten().flat_map(|reading| &reading.offers);
+            for offer in offers.filter(|offer| offer.member == member) {
+                log.record_holder(slot, member, offer.serial);
+            }
+        }
     }
 
     /// Records that a member's report is being verified.
@@ -242,24 +252,27 @@ impl Offer {
     }
 }
 
-/// The page of a lane after some place, if there is one. The first names the reader's own report, wherever that is.
+/// The page of a lane after some place, if there is one. It leaves out what the reader has listed itself. The first
+/// names the reader's own report, wherever that is.
 fn page(
     log: &Log,
     (lane, after): (Lane, u32),
-    reader: PeerId,
+    (slot, reader): (Slot, PeerId),
     roster: &Roster,
 ) -> Option<ReportList> {
     let mut page = ReportList { lane, after, through: after, entries: Vec::new() };
-    for (place, member, serial) in log.after(lane, after).take(ReportList::MAX_ENTRIES - 1) {
-        page.entries.push((prefix(roster, member), serial));
-        page.through = place;
-    }
-    if page.entries.is_empty() {
-        return None;
-    } else if let Some(own) = log.get(reader).filter(|_| after == 0) {
+    if let Some(own) = log.get(reader).filter(|_| after == 0) {
         page.entries.push((prefix(roster, reader), own.serial));
     }
-    Some(page)
+    for (place, member, held) in log.after(lane, after).take(MAX_PLACES) {
+        if page.entries.len() == ReportList::MAX_ENTRIES {
+            break;
+        } else if !held.holders.contains(slot) {
+            page.entries.push((prefix(roster, member), held.serial));
+        }
+        page.through = place;
+    }
+    (page.through > after).then_some(page)
 }
 
 fn prefix(roster: &Roster, member: PeerId) -> KeyPrefix {

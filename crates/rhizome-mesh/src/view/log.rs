@@ -10,6 +10,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
+use rhizome_multicast::slot::{Slot, SlotSet};
 use rhizome_wire::wire::{AgedReport, Lane, SignedReport};
 
 /// Twice what an honest member signs at most.
@@ -25,6 +26,8 @@ pub(super) struct Held {
     lane: Lane,
     place: u32,
     has_addresses: bool,
+    /// The neighbours that have listed this report, and so need not be told of it.
+    pub holders: SlotSet,
     /// The member's next report is taken from then on.
     replaceable_at: Time,
     /// When its whole burst is earned back.
@@ -101,15 +104,30 @@ impl Log {
             lane,
             place: self.last_place,
             has_addresses,
+            holders: SlotSet::default(),
             replaceable_at: repaid_at + cost - cost * (BURST - 1),
             repaid_at: repaid_at + cost,
         });
     }
 
-    /// The places of a lane after this one, each with its member and serial number.
-    pub fn after(&self, lane: Lane, place: u32) -> impl Iterator<Item = (u32, PeerId, u64)> {
+    /// Records that a neighbour has listed a report, which may be the one that is held.
+    pub fn record_holder(&mut self, slot: Slot, member: PeerId, serial: u64) {
+        let held = self.held.get_mut(member.0 as usize).and_then(Option::as_mut);
+        if let Some(held) = held.filter(|held| held.serial <= serial) {
+            held.holders.insert(slot);
+        }
+    }
+
+    pub fn forget_holder(&mut self, slot: Slot) {
+        for held in self.held.iter_mut().flatten() {
+            held.holders.remove(slot);
+        }
+    }
+
+    /// The places of a lane after this one, each with its member and report.
+    pub fn after(&self, lane: Lane, place: u32) -> impl Iterator<Item = (u32, PeerId, &Held)> {
         let later = self.places[lane as usize].range((Bound::Excluded(place), Bound::Unbounded));
-        later.filter_map(|(&place, &member)| Some((place, member, self.get(member)?.serial)))
+        later.filter_map(|(&place, &member)| Some((place, member, self.get(member)?)))
     }
 
     pub fn retain(&mut self, keeps: impl Fn(PeerId) -> bool) {

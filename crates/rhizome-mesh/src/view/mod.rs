@@ -93,6 +93,7 @@ impl View {
 
     pub fn leave(&mut self, slot: Slot) {
         self.exchange.leave(slot);
+        self.log.forget_holder(slot);
     }
 
     /// Follows a change of the roster.
@@ -168,7 +169,7 @@ impl View {
     }
 
     pub fn handle_list(&mut self, now: Time, from: Slot, list: &ReportList, roster: &Roster) {
-        self.exchange.handle_list(now, from, list, &self.log, (self.me, roster));
+        self.exchange.handle_list(now, from, list, &mut self.log, (self.me, roster));
     }
 
     /// Takes in those of a neighbour's reports that it was asked for.
@@ -192,6 +193,7 @@ impl View {
             }
             let last = self.log.get(member).map(|held| own::process(held.serial));
             self.log.insert(now, member, aged, period(roster));
+            self.exchange.record_holders(member, &mut self.log);
             let has_restarted = last != Some(own::process(serial));
             self.moves.handle_report(member, (advertised, has_restarted), (self.me, roster));
         }

@@ -81,6 +81,22 @@ fn a_node_that_starts_verifies_each_report_once_and_at_its_own_pace() {
 }
 
 #[test]
+fn a_neighbour_is_not_told_of_what_it_has_listed_but_the_next_in_its_slot_is() {
+    let mut pair = Pair::new();
+    pair.run(10, false);
+    let mut listed = |node: &mut View| {
+        pair.now_ms += 1000;
+        let request = ReportRequest { after: [None, Some(1)], wanted: Vec::new() };
+        node.handle_request(at(pair.now_ms), 0, &request, &pair.roster);
+        node.exchange.poll_pages(&node.log, &pair.roster).remove(0).1.entries.len()
+    };
+    assert_eq!(listed(&mut pair.node), 0);
+    pair.node.leave(0);
+    pair.node.join(0, PeerId(9), true);
+    assert_eq!(listed(&mut pair.node), ReportList::MAX_ENTRIES);
+}
+
+#[test]
 fn only_an_address_passes_a_live_block_and_a_backlog_but_the_rest_keeps_some_time() {
     let (mut pair, mover) = (Pair::new(), PeerId(249));
     let advertised = SocketAddr::from(([192, 0, 2, 99], 1)).into();
