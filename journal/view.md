@@ -55,3 +55,18 @@ Real, 40 nodes on loopback with two cores of an overloaded host, no loss. Times 
 
 In one run, 18 of 39 votes that were sent as soon as the moved process answered were dropped. By reading, that is the votes' rule of at most once: a sender that cannot
 rule out that the last process took a vote gives it up. It applies to any restart.
+
+## What it costs
+
+Simulated at 30 % loss, one run each, with the switch off and on. The simulator charges 94 µs for each report that a node verifies.
+Figures are the median node's in 2 s. The limit of 1 % is 100 kB and 200 datagrams.
+
+| The first build | Sent, kB | CPU, ms |
+|---|---|---|
+| 100 nodes with whole views, and a block of 1 kB every 2 s | 138 to 144 | 18 to 18, with 10 signatures |
+| 3,000 nodes, 10 to 30 s after all have started, and such a block every 10 s | 84 to 104 | 5.6 to 12.2 |
+
+Datagrams did not rise among the 100: 503 to 491 sent. Among the 3,000 they were 285 and 291, as the mean of runs of different lengths.
+
+**That build's views were not whole after 141 s among 3,000.** The mean node had verified 3,100 reports, where about 3,900 were due by calculation. A lost request for a page was repeated after 1 s,
+so a node read a neighbour's log at 20 places a second while that grew by 30. Now it asks again after 0.4 s, and a page leaves out what its reader has listed. The two were not measured apart.
