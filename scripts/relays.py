@@ -282,8 +282,9 @@ def measure(options: argparse.Namespace, nodes: list[Node]) -> None:
             for way in ("received", "sent")
         )
         print(
-            f"{node.home.name}: {mbit:.0f} Mbit/s, {cores:.2f} cores, {node.peak_mib()} MiB;",
-            f"a block has {came:.0f} datagrams in, {went:.0f} out, {each:.1f} ms: {parts}",
+            f"{node.home.name}: {mbit:.0f} Mbit/s, {cores:.2f} cores, {node.peak_mib()} MiB,",
+            f"{metrics['socket_drops_total']:.0f} socket drops, {metrics['stalls_total']:.0f} stalls;",
+            f"a block: {came:.0f} datagrams in, {went:.0f} out, {each:.1f} ms: {parts}",
         )
     print(
         f"{blocks * options.block_size / options.seconds / 1e6:.0f} MB/s in {blocks} blocks"

@@ -96,5 +96,6 @@ pub use payloads::rows_taken;
 pub use piece::Piece;
 pub use rank::Rank;
 pub use recode::Recoder;
+pub use row::FreeRows;
 pub use source::Source;
 pub use verify::{Claim, Verdict, VerifiedPiece, verify};

@@ -51,6 +51,28 @@ impl PooledRow {
     }
 }
 
+/// The memory of dropped pieces, on its way from the thread that drops them to one that makes them.
+#[derive(Default)]
+#[expect(clippy::vec_box, reason = "the boxes are what is used again")]
+pub struct FreeRows(Vec<Box<Row>>);
+
+impl FreeRows {
+    /// Takes this thread's free rows, until it holds as many as a thread may.
+    pub fn collect(&mut self) {
+        FREE.with_borrow_mut(|free| top_up(&mut self.0, free));
+    }
+
+    /// Gives this thread as many as it has room for.
+    pub fn hand_out(&mut self) {
+        FREE.with_borrow_mut(|free| top_up(free, &mut self.0));
+    }
+}
+
+fn top_up<T>(rows: &mut Vec<T>, from: &mut Vec<T>) {
+    let kept = from.len().saturating_sub(MAX_FREE.saturating_sub(rows.len()));
+    rows.extend(from.drain(kept..));
+}
+
 impl Deref for PooledRow {
     type Target = Row;
 
@@ -94,6 +116,17 @@ mod tests {
         drop((first, last));
         let again = row(35);
         assert_eq!((again.payload.as_ptr(), again.payload.len()), (place, 35));
+    }
+
+    #[test]
+    fn a_row_that_one_thread_has_freed_serves_another() {
+        let (place, mut free) = (row(42).payload.as_ptr().addr(), FreeRows::default());
+        free.collect();
+        let other = std::thread::spawn(move || {
+            free.hand_out();
+            row(42).payload.as_ptr().addr()
+        });
+        assert_eq!(other.join().ok(), Some(place));
     }
 
     #[test]

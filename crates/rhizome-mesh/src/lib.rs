@@ -78,7 +78,7 @@ pub use judge::{Admission, Judge};
 pub use mesh::Mesh;
 pub use produce::{FormatError, FormatPlan, MAX_BEGUN, MIN_SHARE, StreamId};
 pub use report::{EpochStatus, LeadersError, MAX_LEADERS, NotReady, PublishError, Status};
-pub use rhizome_codec::{Format, Kernel, KernelCeiling, prefetch, prepare_parity};
+pub use rhizome_codec::{Format, FreeRows, Kernel, KernelCeiling, prefetch, prepare_parity};
 pub use rhizome_link::{Offer, PeerId, Time};
 #[doc(hidden)]
 pub use rhizome_multicast::Size;
@@ -92,7 +92,7 @@ pub use rhizome_multicast::preview::Preview;
 pub use rhizome_multicast::report::{Counters, CutOff, PeerStatus, Rates};
 pub use rhizome_multicast::settings::Tuning;
 pub use rhizome_multicast::time;
-pub use rhizome_multicast::{Outgoing, Parcel, Transmit};
+pub use rhizome_multicast::{Outgoing, Parcel, Transmit, Unpacked};
 pub use rhizome_overlay::{
     AddressError, ChangeKind, Edit, FetchFault, Finality, FinalityError, Genesis, Identity,
     KeyFileError, Member, MemberAddress, MemberChange, MemberFault, MemberName, NameError,

@@ -124,6 +124,11 @@ impl Allowance {
         geometry.block_len() <= tiny::BRIEF_BYTES && self.has_time(now)
     }
 
+    /// Whether a job is so brief, and so much waits for it, that it should run on the spot under a flow.
+    pub fn is_pressing<B: Backend>(job: &Job<B>) -> bool {
+        matches!(job.0, Task::Header { .. })
+    }
+
     fn has_time(&self, now: Time) -> bool {
         let is_short_of_cores = self.usual_wait > 2 * WAKE_UP;
         let turn = if self.takes_strides { STRIDE } else { MAX_TURN };

@@ -32,6 +32,13 @@ impl<'a> Around<'a> {
         self.all.congestion.uplink_rate()
     }
 
+    /// How many times faster than [`uplink_rate`](Self::uplink_rate) blocks should be let go. On a fast line a block is
+    /// briefer than a sample, so only a flow that keeps up with the limit can test it.
+    pub fn haste(self) -> f64 {
+        let step = self.all.congestion.pacing_rate() as f64 / self.uplink_rate().max(1) as f64;
+        if self.all.flow_cores.is_some() { step.clamp(1.0, 1.5) } else { 1.0 }
+    }
+
     /// The best guess at the rate at which it can receive.
     pub fn downlink_rate(self) -> u64 {
         self.all.congestion.downlink_rate()

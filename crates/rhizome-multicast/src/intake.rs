@@ -25,6 +25,7 @@ use crate::slot::{Sender, Slot, SlotSet};
 use crate::transfer::{Assembly, Transfer};
 use crate::transfers::Transfers;
 use crate::unheaded::Unheaded;
+use crate::unpacked::Unpacked;
 use crate::verify::{Refusal, Unverified, Verifier};
 
 /// With no more than this many generations to come, every batch is on the critical path.
@@ -117,7 +118,7 @@ impl<B: Backend> Intake<B> {
     pub fn handle_data(
         &mut self,
         now: Time,
-        (from, frame, payload): (Sender, &Frame<'_>, &[u8]),
+        (from, frame, payload, unpacked): (Sender, &Frame<'_>, &[u8], Option<Unpacked<B>>),
         listing: impl Fn(Height) -> Listing,
         transfers: &mut Transfers<B>,
         around: &Neighbourhood,
@@ -145,7 +146,7 @@ impl<B: Backend> Intake<B> {
                 (
                     head.height,
                     transfer.map(|transfer| {
-                        self.count_piece(now, from, (head, piece), transfer, around, out)
+                        self.count_piece(now, from, (head, piece, unpacked), transfer, around, out)
                     }),
                 )
             }
@@ -187,7 +188,7 @@ impl<B: Backend> Intake<B> {
             let listing = listing(height);
             if listing == Listing::Awaited {
                 self.unheaded.record(height, from.id);
-                self.verifier.await_header(now, from.slot, height, payload);
+                self.verifier.await_header(now, from.slot, (height, payload), around);
                 return Fate::Unused;
             }
             out.counters.dropped_pieces += 1;
@@ -235,15 +236,19 @@ impl<B: Backend> Intake<B> {
         &mut self,
         now: Time,
         from: Sender,
-        (head, bytes): (PieceHead, &[u8]),
+        (head, bytes, unpacked): (PieceHead, &[u8], Option<Unpacked<B>>),
         transfer: &mut Transfer<B>,
         around: &Neighbourhood,
         out: &mut Output<B>,
     ) -> Fate {
         let generation = usize::from(head.generation);
         let shape = transfer.block().generations().get(generation).map(|state| state.shape());
-        let Some((shape, piece)) = shape.and_then(|shape| Some((shape, B::parse(bytes, shape)?)))
-        else {
+        let parse = |shape| {
+            unpacked
+                .and_then(|unpacked| unpacked.into_piece(shape))
+                .or_else(|| B::parse(bytes, shape))
+        };
+        let Some((shape, piece)) = shape.and_then(|shape| Some((shape, parse(shape)?))) else {
             // The piece may be a true one of another block that was signed for this height.
             out.counters.malformed_frames += 1;
             return Fate::Unused;

@@ -27,6 +27,7 @@ mod plan;
 pub mod report;
 pub mod slack;
 mod tick;
+mod unpacked;
 
 // Work for other threads.
 pub mod allowance;
@@ -64,6 +65,7 @@ pub use intake::Listing;
 pub use links::Links;
 pub use output::Report;
 pub use parcel::Parcel;
+pub use unpacked::Unpacked;
 pub use uplink::{Outgoing, Transmit};
 
 #[cfg(any(test, feature = "fixtures"))]

@@ -32,6 +32,8 @@ pub struct Neighbourhood {
     /// A neighbour may take all of a block of up to this many bytes from this node. Where stakes differ, an honest
     /// one may have no other that is rich or honest. Among equals it is 0.
     pub spare_bytes: usize,
+    /// The node's cores, while it carries a *flow*: block after block, faster than an ordinary line.
+    pub flow_cores: Option<usize>,
     /// Each neighbour's stake, as a multiple of the mean.
     pub stakes: PerSlot<f32>,
     pub tuning: Tuning,
@@ -61,6 +63,7 @@ impl Neighbourhood {
             me,
             members,
             spare_bytes: 0,
+            flow_cores: None,
             stakes: PerSlot::default(),
             tuning,
             neighbours,

@@ -243,3 +243,27 @@ fn under_heavy_load_a_failed_batch_costs_another_sender_none_of_its_later_pieces
     assert_eq!(scene.cut_offs(), [(FIRST, 20)]);
     assert_eq!(scene.mesh().counters().bad_pieces, 1);
 }
+
+#[test]
+fn under_a_flow_spare_cores_check_senders_side_by_side_and_each_still_20_at_a_time() {
+    for (cores, jobs) in [(4, &[200][..]), (8, &[100, 100])] {
+        let (mut scene, block) = (Scene::new(), Block::by(FIRST, 1, 2));
+        scene.announce(FIRST, &block);
+        scene.mesh().set_heavy_load(true);
+        scene.mesh().set_flow(Some(cores));
+        scene.hold_workers(true);
+        (0..2).for_each(|generation| scene.send_good(SECOND, &block.part(generation), 50));
+        scene.send_bad(FIRST, &block.part(0), 100);
+        scene.world.run(5);
+        assert_eq!(scene.waiting_checks(), jobs);
+
+        scene.send_bad(FIRST, &block.part(1), 100);
+        scene.world.run(5);
+        assert_eq!(scene.waiting_checks(), jobs, "a sender is in one job at a time");
+
+        scene.hold_workers(false);
+        assert!(scene.delivers(1));
+        assert_eq!(scene.cut_offs(), [(FIRST, 20)]);
+        assert_eq!(scene.mesh().counters().bad_pieces, 1);
+    }
+}

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rhizome_link::{Decrypted, PeerId, Route, Time};
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::messages::ReplyPath;
-use rhizome_multicast::{Observation, Outgoing};
+use rhizome_multicast::{Observation, Outgoing, Unpacked};
 use rhizome_wire::wire::{Frame, frames_in};
 
 use super::Mesh;
@@ -24,15 +24,24 @@ impl<B: Backend> Mesh<B> {
     }
 
     /// Like [`handle_datagram`](Mesh::handle_datagram), for what the overlay's keyring has made of a datagram.
+    /// The piece that is `unpacked` must be this datagram's.
     pub fn handle_decrypted(
         &mut self,
         now: Time,
         from: Route,
         datagram: &mut [u8],
         decrypted: Option<Decrypted>,
+        unpacked: Option<Unpacked<B>>,
     ) {
         self.multicast.set_decrypted(decrypted);
-        self.handle_datagram(now, from, datagram);
+        match self.open(now, from, datagram) {
+            // A piece is alone in its packet.
+            Some((peer, number, payload)) if unpacked.is_some() => {
+                self.handle_frame(now, (peer, number), &payload, unpacked)
+            }
+            Some((peer, number, payload)) => self.handle_payload(now, peer, number, &payload),
+            None => {}
+        }
     }
 
     /// Says that every datagram which reached the socket before `at` has been taken in. Call it before
@@ -129,11 +138,17 @@ impl<B: Backend> Mesh<B> {
     /// The second half of [`handle_datagram`](Mesh::handle_datagram).
     pub fn handle_payload(&mut self, now: Time, peer: PeerId, number: u64, payload: &[u8]) {
         for frame in frames_in(payload) {
-            self.handle_frame(now, peer, number, frame);
+            self.handle_frame(now, (peer, number), frame, None);
         }
     }
 
-    fn handle_frame(&mut self, now: Time, peer: PeerId, number: u64, payload: &[u8]) {
+    fn handle_frame(
+        &mut self,
+        now: Time,
+        (peer, number): (PeerId, u64),
+        payload: &[u8],
+        unpacked: Option<Unpacked<B>>,
+    ) {
         let Some((from, frame)) = self.multicast.read_frame(now, (peer, number), payload) else {
             return self.follow_multicast(now);
         };
@@ -150,7 +165,13 @@ impl<B: Backend> Mesh<B> {
             _ if !is_heeded || !self.multicast.admit_frame(now, from, &frame) => {}
             Frame::Piece(..) | Frame::Manifest { .. } => {
                 let gained = |slot, is_live| self.fetcher.record_piece(slot, is_live);
-                self.multicast.handle_data(now, from, (&frame, payload), &self.table, gained);
+                self.multicast.handle_data(
+                    now,
+                    from,
+                    (&frame, payload, unpacked),
+                    &self.table,
+                    gained,
+                );
             }
             Frame::Feedback(feedback) => self.handle_feedback(now, from, number, &feedback),
             Frame::Header { age, header } => self.handle_header(now, from, age, header),

@@ -65,6 +65,12 @@ impl<B: Backend> Mesh<B> {
         self.multicast.set_heavy_load(is_heavy);
     }
 
+    /// Gives the node's cores while block after block passes at a high rate, and `None` otherwise. A relay then
+    /// verifies its parents' pieces side by side, and a producer has more blocks on their way.
+    pub fn set_flow(&mut self, cores: Option<usize>) {
+        self.multicast.set_flow(cores);
+    }
+
     /// Says how many bytes are free where the host stores blocks. Young blocks below the window then leave half of the
     /// room that there is for blocks.
     pub fn set_free_disk(&mut self, bytes: u64) {

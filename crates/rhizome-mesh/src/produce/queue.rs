@@ -44,6 +44,8 @@ pub(super) struct BlockQueue<T> {
     was_overdue: bool,
     /// The uplink's rate in bit/s, for which the times are right.
     rate: Option<u64>,
+    /// The uplink is trying so many times that rate.
+    pub haste: f64,
 }
 
 impl<T> Default for BlockQueue<T> {
@@ -56,6 +58,7 @@ impl<T> Default for BlockQueue<T> {
             is_held: false,
             was_overdue: false,
             rate: None,
+            haste: 1.0,
         }
     }
 }
@@ -131,7 +134,8 @@ impl<T> BlockQueue<T> {
         let (block, sending_time, came_at) =
             self.waiting.pop_front_if(|_| is_due && !self.is_held)?;
         self.was_overdue = now - came_at > MAX_WAIT;
-        self.free_at = self.free_at.max(now) + sending_time;
+        let time = if self.haste > 1.0 { sending_time.div_f64(self.haste) } else { sending_time };
+        self.free_at = self.free_at.max(now) + time;
         Some(block)
     }
 
@@ -202,6 +206,13 @@ mod tests {
         assert_eq!((queue.poll_timeout(), queue.pop(at(480), room)), (at(480), Some(2)));
         queue.push(at(900), 3, SENDING);
         assert_eq!(queue.pop(at(900), room), Some(3));
+    }
+
+    #[test]
+    fn blocks_follow_each_other_sooner_while_the_uplink_tries_a_higher_rate() {
+        let mut queue = BlockQueue { haste: 1.25, ..BlockQueue::default() };
+        (1..=2).for_each(|block| queue.push(at(100), block, SENDING));
+        assert_eq!((queue.pop(at(100), room), queue.poll_timeout()), (Some(1), at(400)));
     }
 
     #[test]

@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
-use rhizome_mesh::{Event, Height, Member, Mesh, Recovered, Ristretto, Roster, Schedule, Time};
+use rhizome_mesh::{
+    Event, Height, Member, Mesh, Recovered, Ristretto, Roster, Schedule, Time, Unpacked,
+};
 
 use crate::{address, config, identity};
 
@@ -22,7 +24,7 @@ struct Net {
     is_spread: bool,
     traffic: blake3::Hasher,
     stored: usize,
-    decrypted: usize,
+    unpacked: usize,
 }
 
 impl Net {
@@ -39,7 +41,7 @@ impl Net {
             |node| Mesh::new(Time::ZERO, config(node, &roster), Recovered::default(), rng.random());
         let meshes = (0..NODES).map(start).collect::<Result<_, _>>().unwrap();
         let (now, block, traffic) = (Time::ZERO, block.into(), blake3::Hasher::new());
-        let mut net = Net { now, rng, meshes, block, is_spread, traffic, stored: 0, decrypted: 0 };
+        let mut net = Net { now, rng, meshes, block, is_spread, traffic, stored: 0, unpacked: 0 };
         net.run(6000);
         net.meshes[0].publish(net.now, Height(1), net.block.clone()).unwrap();
         net.run(3000);
@@ -96,8 +98,9 @@ impl Net {
         if self.is_spread {
             let mut copy = vec![0; datagram.len()];
             let decrypted = mesh.overlay().keyring().decrypt(datagram, &mut copy);
-            self.decrypted += usize::from(decrypted.is_some());
-            mesh.handle_decrypted(self.now, address(from).into(), &mut copy, decrypted);
+            let unpacked = decrypted.and_then(|decrypted| Unpacked::of(&copy, decrypted));
+            self.unpacked += usize::from(unpacked.is_some());
+            mesh.handle_decrypted(self.now, address(from).into(), &mut copy, decrypted, unpacked);
         } else {
             mesh.handle_datagram(self.now, address(from), datagram);
         }
@@ -109,7 +112,7 @@ fn parcels_and_a_keyring_change_no_byte_on_the_wire() {
     let [plain, spread] = [false, true].map(Net::after_a_block);
     assert_eq!([plain.stored, spread.stored], [NODES; 2]);
     assert_eq!(plain.traffic.finalize(), spread.traffic.finalize());
-    assert!(spread.decrypted > 4000, "{}", spread.decrypted);
+    assert!(spread.unpacked > 4000, "{}", spread.unpacked);
     assert!(spread.meshes.iter().any(|mesh| mesh.counters().pieces_mixed_before_decode > 0));
     let narrow = spread.meshes[NARROW].overlay();
     assert!(narrow.neighbours().any(|peer| narrow.stats(peer).unwrap().path.fragmented_in > 0));

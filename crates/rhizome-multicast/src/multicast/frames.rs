@@ -15,6 +15,7 @@ use crate::messages::Direct;
 use crate::output::Report;
 use crate::score::Observation;
 use crate::slot::{Sender, Slot};
+use crate::unpacked::Unpacked;
 
 /// What the owner knows of heights, for data whose block is not in memory.
 pub trait Heights {
@@ -127,7 +128,7 @@ impl<B: Backend> Multicast<B> {
         &mut self,
         now: Time,
         from: Sender,
-        (frame, payload): (&Frame<'_>, &[u8]),
+        (frame, payload, unpacked): (&Frame<'_>, &[u8], Option<Unpacked<B>>),
         heights: &impl Heights,
         gained: impl FnOnce(Slot, bool),
     ) {
@@ -141,8 +142,14 @@ impl<B: Backend> Multicast<B> {
         };
         let (without_tick, listing) = (self.without_tick(now), |height| heights.listing(height));
         let Multicast { transfers, around, out, .. } = self;
-        let fate =
-            self.intake.handle_data(now, (from, frame, payload), listing, transfers, around, out);
+        let fate = self.intake.handle_data(
+            now,
+            (from, frame, payload, unpacked),
+            listing,
+            transfers,
+            around,
+            out,
+        );
         if matches!(fate, Fate::Innovative | Fate::Surplus) {
             let bytes = piece_wire_bytes(self.config.usual_width());
             around.socket.record_piece(without_tick);
@@ -181,7 +188,7 @@ impl<B: Backend> Multicast<B> {
         for from in Vec::from_iter(senders) {
             for payload in self.intake.take_early_frames(from.slot, height) {
                 if let Ok(frame) = Frame::parse(&payload) {
-                    self.handle_data(now, from, (&frame, &payload), heights, &mut gained);
+                    self.handle_data(now, from, (&frame, &payload, None), heights, &mut gained);
                 }
             }
         }

@@ -54,6 +54,10 @@ impl<B: Backend> Multicast<B> {
         self.intake.set_heavy_load(is_heavy);
     }
 
+    pub fn set_flow(&mut self, cores: Option<usize>) {
+        self.around.flow_cores = cores;
+    }
+
     pub fn watch_for_twins(&mut self, process: [u8; 8]) {
         self.overlay.watch_for_twins(&self.config.identity, process);
     }

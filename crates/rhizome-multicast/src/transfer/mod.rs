@@ -426,7 +426,9 @@ impl<B: Backend> Transfer<B> {
             self.download.handle_piece(&view, slot, generation);
             self.download.handle_change(&view, generation, change);
         }
+        // Under a flow, a few pieces of each run say well enough when it ends.
         if head.last_run
+            && (around.flow_cores.is_none() || head.left.is_multiple_of(8))
             && !self.assembly.is_complete(generation)
             && !self.view(now, around).can_wait(generation, slot)
         {

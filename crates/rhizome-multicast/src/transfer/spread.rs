@@ -76,7 +76,8 @@ struct Progress {
 
 impl Progress {
     fn taken<B: Backend>(&self, view: &View<'_, B>) -> f32 {
-        self.taken * (-in_ms(view.now - self.heard_at) / view.tree_delay_ms().max(1.0)).exp()
+        let delay_ms = view.tree_delay_ms().max(1.0) + view.flow_queue_ms;
+        self.taken * (-in_ms(view.now - self.heard_at) / delay_ms).exp()
     }
 }
 

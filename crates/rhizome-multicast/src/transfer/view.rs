@@ -43,6 +43,10 @@ const MAX_STARVED_DELAY: Duration = Duration::from_secs(3);
 /// A node that lacks no more generations than this has only the block's tail to wait for.
 pub(super) const TAIL: usize = 8;
 
+/// Under a flow a producer's window holds at least what is taken in so many milliseconds: for signing and saving the next block,
+/// a series of checks at each hop, and the feedback. Among near nodes the tree delay alone would leave them idle.
+const FLOW_DELAY_MS: f32 = 80.0;
+
 pub(super) struct View<'a, B: Backend> {
     pub now: Time,
     /// What this node has.
@@ -58,13 +62,15 @@ pub(super) struct View<'a, B: Backend> {
     pub members: usize,
     /// See [`Neighbourhood::spare_bytes`].
     pub spare_bytes: usize,
+    /// By how much [`FLOW_DELAY_MS`] widens the window. A generation may wait so long in queues.
+    pub flow_queue_ms: f32,
     /// See [`Neighbourhood::stakes`].
     pub stakes: &'a [f32],
     pub tuning: &'a Tuning,
     pub trace: &'a Recorder,
     /// How far the node is behind its socket.
     pub socket_lag: Duration,
-    /// See [`Congestion::wander`](crate::congestion::Congestion::wander).
+    /// See [`Congestion::wander`](crate::congestion::Congestion::wander). It includes `flow_queue_ms`.
     pub wander: Duration,
     /// The node waits far longer for its cores than its neighbours do.
     pub is_slow: bool,
@@ -82,7 +88,11 @@ impl<'a, B: Backend> View<'a, B> {
         let Neighbourhood { neighbours, scores, trees, tuning, trace, .. } = around;
         let forest = trees.forest(block.root());
         let (members, socket_lag) = (around.members, now - around.socket.read_through(now));
-        let wander = around.congestion.wander();
+        let (mut wander, mut flow_queue_ms) = (around.congestion.wander(), 0.0);
+        if let Some(forest) = forest.filter(|_| around.flow_cores.is_some()) {
+            flow_queue_ms = (FLOW_DELAY_MS - forest.tree_delay_ms()).max(0.0);
+            wander += ms(flow_queue_ms);
+        }
         View {
             now,
             block,
@@ -93,6 +103,7 @@ impl<'a, B: Backend> View<'a, B> {
             forest,
             members,
             spare_bytes: around.spare_bytes,
+            flow_queue_ms,
             stakes: &around.stakes,
             tuning,
             trace,

@@ -18,6 +18,8 @@ use crate::job::{BlockId, Origin};
 const MAX_PIECES: usize = 1024;
 /// The most frames kept for blocks whose header has not been seen.
 const MAX_EARLY_FRAMES: usize = 256;
+/// The same under a flow, where one read of the socket can bring a header and so many frames after it.
+const MAX_EARLY_IN_FLOW: usize = 1536;
 /// How long a piece waits for its manifest, or a frame for its header.
 const MAX_WAIT: Duration = Duration::from_secs(1);
 /// Pieces that nobody waits for are verified at once if they would fill this many batches.
@@ -126,8 +128,9 @@ impl<B: Backend> Inbox<B> {
         self.without_manifest.extract_if(.., |piece| waits(piece.origin)).collect()
     }
 
-    pub fn await_header(&mut self, now: Time, height: Height, frame: &[u8]) {
-        if self.without_header.len() == MAX_EARLY_FRAMES {
+    pub fn await_header(&mut self, now: Time, height: Height, frame: &[u8], has_flow: bool) {
+        if self.without_header.len() >= if has_flow { MAX_EARLY_IN_FLOW } else { MAX_EARLY_FRAMES }
+        {
             self.without_header.pop_front();
         }
         self.without_header.push_back((now, height, frame.to_vec()));
@@ -269,7 +272,7 @@ mod tests {
         let mut inbox = Inbox::default();
         for arrived in [100, 101] {
             inbox.await_manifest(piece(arrived, 0, ms(arrived)));
-            inbox.await_header(ms(arrived), Height(1), &[arrived as u8]);
+            inbox.await_header(ms(arrived), Height(1), &[arrived as u8], false);
         }
         assert_eq!(places(inbox.expire(ms(100) + MAX_WAIT)), [(100, 0)]);
         assert_eq!(inbox.take_early_frames(Height(1)), [[101]]);
@@ -278,9 +281,9 @@ mod tests {
     #[test]
     fn the_newest_early_frames_are_kept_for_their_own_heights() {
         let mut inbox = holding(0, false);
-        inbox.await_header(ms(0), Height(1), b"oldest");
-        inbox.await_header(ms(0), Height(1), b"kept");
-        (1..MAX_EARLY_FRAMES).for_each(|_| inbox.await_header(ms(0), Height(2), b"other"));
+        inbox.await_header(ms(0), Height(1), b"oldest", false);
+        inbox.await_header(ms(0), Height(1), b"kept", false);
+        (1..MAX_EARLY_FRAMES).for_each(|_| inbox.await_header(ms(0), Height(2), b"other", false));
         assert_eq!(inbox.take_early_frames(Height(1)), [b"kept"]);
         assert_eq!(inbox.take_early_frames(Height(2)).len(), MAX_EARLY_FRAMES - 1);
     }

@@ -63,6 +63,8 @@ const MAX_HEAVY_JOBS: usize = 4;
 const HEAVY_JOB_PIECES: usize = 64 * MAX_PER_SENDER;
 /// A job is as large while the node catches up or is slow, if its leader has a [backlog](Verifier::backlog) of more pieces.
 const LONG_BACKLOG: usize = 4 * MAX_PER_SENDER;
+/// Under a flow, packets take about so many cores. Checks get half of the rest, and decoding and manifests the other half.
+const CORES_BESIDE_CHECKS: usize = 2;
 /// Each slot has a turn to lead a batch, and then the strays have this one.
 const STRAYS_TURN: usize = MAX_NEIGHBOURS;
 /// How many ended transfers' manifests are kept for strays: 5 MB, for blocks of 8 MiB.
@@ -330,9 +332,15 @@ impl<B: Backend> Verifier<B> {
     }
 
     /// Keeps a frame that has overtaken its block's header.
-    pub fn await_header(&mut self, now: Time, slot: Slot, height: Height, frame: &[u8]) {
+    pub fn await_header(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        (height, frame): (Height, &[u8]),
+        around: &Neighbourhood,
+    ) {
         if let Some(sender) = self.senders.get_mut(slot) {
-            sender.inbox.await_header(now, height, frame);
+            sender.inbox.await_header(now, height, frame, around.flow_cores.is_some());
         }
     }
 
@@ -547,12 +555,14 @@ impl<B: Backend> Verifier<B> {
         let is_series = self.has_heavy_load
             || (self.backlog(now, leader, around) > LONG_BACKLOG
                 && (transfers.blocks().any(is_missed) || around.strain.is_slow()));
+        let senders = self.senders_of_job(now, leader, around);
         while batches.is_empty() || (is_series && taken < HEAVY_JOB_PIECES) {
             let mut suspects =
                 Suspects { pieces: Vec::with_capacity(4 * self.batch), runs: Vec::new() };
             for (slot, Inbound { inbox, .. }) in self.senders.iter_mut() {
                 let Some(neighbour) = around.neighbours.get(slot) else { continue };
-                if !self.busy.contains_key(&neighbour.id)
+                if senders.contains(slot)
+                    && !self.busy.contains_key(&neighbour.id)
                     && inbox.joins(now, self.batch, neighbour.run_ends_at)
                 {
                     add_runs(&mut suspects, inbox.take(self.batch, accepts), |origin| {
@@ -567,6 +577,23 @@ impl<B: Backend> Verifier<B> {
             batches.push(suspects);
         }
         Some((first.generators().clone(), batches))
+    }
+
+    /// The senders that may join the `leader`'s job. Sharing batches saves CPU, but one job then has them all, and they
+    /// wait for one core. So under a flow, a leader with a backlog takes only its share, and other jobs take the rest.
+    fn senders_of_job(&self, now: Time, leader: Slot, around: &Neighbourhood) -> SlotSet {
+        let spare_cores = around.flow_cores.unwrap_or(0).saturating_sub(CORES_BESIDE_CHECKS);
+        let jobs = (spare_cores / 2).min(MAX_HEAVY_JOBS);
+        let ready = |slot| self.senders.get(slot).map_or(0, |sender| sender.inbox.ready());
+        if jobs < 2 || ready(leader) <= LONG_BACKLOG || around.congestion.is_starved(now) {
+            return (0..MAX_NEIGHBOURS).collect();
+        }
+        let is_free =
+            |slot| around.neighbours.get(slot).is_some_and(|to| !self.busy.contains_key(&to.id));
+        let in_turn = (leader..MAX_NEIGHBOURS).chain(0..leader);
+        let waiting = in_turn.filter(|&slot| ready(slot) > 0 && is_free(slot));
+        let share = (waiting.clone().count() + self.busy.len()).div_ceil(jobs);
+        waiting.take(share).collect()
     }
 
     /// Takes one sender's next strays. They make no batch if it is cut off or their manifests are gone.

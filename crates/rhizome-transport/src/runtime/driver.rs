@@ -272,14 +272,15 @@ impl<H: Host> Driver<H> {
         for _ in 0..Allowance::BACKLOG {
             // The thread may have stalled since `now`. A poll must not be answered as of a time before it was sent.
             let mut read_at = None;
-            left = self.wire.inlet.receive(|Arrival { from, at, decrypted }, datagram| {
-                let read_at = *read_at.get_or_insert_with(|| self.clock.now());
-                datagrams += 1;
-                quiet += usize::from(datagram.first() == Some(&rhizome_link::QUIET));
-                reached = self.arrivals.date(at, read_at);
-                self.mesh.set_read_through(reached);
-                self.mesh.handle_decrypted(read_at, from, datagram, decrypted);
-            });
+            left =
+                self.wire.inlet.receive(|Arrival { from, at, decrypted, unpacked }, datagram| {
+                    let read_at = *read_at.get_or_insert_with(|| self.clock.now());
+                    datagrams += 1;
+                    quiet += usize::from(datagram.first() == Some(&rhizome_link::QUIET));
+                    reached = self.arrivals.date(at, read_at);
+                    self.mesh.set_read_through(reached);
+                    self.mesh.handle_decrypted(read_at, from, datagram, decrypted, unpacked);
+                });
             if left != Left::More || Allowance::has_read_enough(datagrams, now - reached) {
                 break;
             }
@@ -289,7 +290,7 @@ impl<H: Host> Driver<H> {
         self.dispatcher.found_waiting(now, if is_backlog { datagrams } else { datagrams - quiet });
         self.wire.start_threads(&self.engine);
         self.wire.record_received(reached, datagrams, &self.mesh);
-        self.dispatcher.set_flow(self.wire.has_flow());
+        self.dispatcher.set_flow(self.wire.flow_cores());
         left
     }
 
@@ -349,6 +350,7 @@ impl<H: Host> Environment for Real<'_, H> {
     fn spawn(&mut self, job: Job<Ristretto>) {
         match job.for_signer() {
             Some(block) => self.signing.submit(block),
+            None if self.wire.flow_cores().is_some() => self.engine.jobs.push_cheaply(job),
             None => self.engine.jobs.push(job),
         }
     }

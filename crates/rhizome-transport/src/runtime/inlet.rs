@@ -1,10 +1,10 @@
-//! The way from the socket to the mesh. Under a [flow](super::flow), the *reader* thread reads and decrypts.
+//! The way from the socket to the mesh. Under a [flow](super::flow), the *reader* thread reads, decrypts and unpacks.
 //!
 //! The packet thread reads the socket itself whenever the reader has nothing for it, so it never depends on the reader.
 //!
 //! Invariants:
 //! - Datagrams reach the mesh in the order of their arrival, whichever thread reads.
-//! - The reader is at most [`MAX_BATCHES`] reads ahead. The rest waits in the socket, which counts what it drops.
+//! - The reader is only so far ahead. The rest waits in the socket, which counts what it drops.
 
 use std::collections::VecDeque;
 use std::os::fd::AsFd;
@@ -13,27 +13,29 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rhizome_link::{Decrypted, Keyring, Route};
-use rhizome_mesh::prefetch;
+use rhizome_mesh::{FreeRows, Ristretto, Unpacked, prefetch};
 use rhizome_net::Socket;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::mailbox::Mailbox;
 
 /// The reader rests while so many bytes wait, or so many batches. A batch has up to 2 MiB.
-const MAX_BYTES: usize = 4 << 20;
-const MAX_BATCHES: usize = 64;
+const MAX_BYTES: usize = 12 << 20;
+const MAX_BATCHES: usize = 256;
 /// The most memory in the batches that are kept for their next use.
 const MAX_SPARE_BYTES: usize = 8 << 20;
+/// The mesh reads only so much of a datagram whose piece is unpacked.
+const FRONT_BYTES: usize = 65;
 /// How soon a reader that waits for a datagram notices that it should stop.
 const PATIENCE: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
 
 /// What is known of a datagram beside its bytes.
-#[derive(Clone, Copy)]
 pub(super) struct Arrival {
     pub from: Route,
     /// The Unix time, if the kernel gives that.
     pub at: Option<Duration>,
     pub decrypted: Option<Decrypted>,
+    pub unpacked: Option<Unpacked<Ristretto>>,
 }
 
 /// What a call to [`Inlet::receive`] has left.
@@ -59,6 +61,8 @@ struct Batch {
 struct State {
     batches: VecDeque<Batch>,
     spare: Vec<Batch>,
+    /// The reader makes pieces, and the packet thread drops them.
+    free_rows: FreeRows,
     /// The reader runs only while it has keys.
     keyring: Option<Arc<Keyring>>,
     /// The packet thread sleeps until the next batch.
@@ -104,24 +108,20 @@ impl Inlet {
         let batch = self.state.lock().batches.pop_front();
         if let Some(mut batch) = batch {
             self.changed.notify_one();
-            let mut start = 0;
-            for (arrival, len) in batch.datagrams.drain(..) {
-                // The bytes are in another core's cache.
-                prefetch(batch.bytes.get(start + len..start + 2 * len).unwrap_or_default());
-                handle(arrival, &mut batch.bytes[start..start + len]);
-                start += len;
-            }
-            let spare = &mut self.state.lock().spare;
+            batch.drain(handle);
+            let State { spare, free_rows, .. } = &mut *self.state.lock();
             let kept: usize = spare.iter().map(|batch| batch.bytes.len()).sum();
-            spare.extend((kept < MAX_SPARE_BYTES).then_some(Batch { len: 0, ..batch }));
+            spare.extend((kept < MAX_SPARE_BYTES).then_some(batch));
+            free_rows.collect();
             return Left::More;
         }
         let Some(mut socket) = self.socket.try_lock() else { return Left::Reading };
         if !self.state.lock().batches.is_empty() {
             return Left::More;
         }
-        let has_more = socket
-            .receive(|from, at, datagram| handle(Arrival { from, at, decrypted: None }, datagram));
+        let has_more = socket.receive(|from, at, datagram| {
+            handle(Arrival { from, at, decrypted: None, unpacked: None }, datagram)
+        });
         if has_more { Left::More } else { Left::Nothing }
     }
 
@@ -152,6 +152,7 @@ impl Inlet {
             let may_read = |state: &State| state.keyring.is_some() && state.has_room();
             self.changed.wait_while(&mut state, |state| !state.is_closed && !may_read(state));
             let Some(keyring) = state.keyring.clone().filter(|_| !state.is_closed) else { return };
+            state.free_rows.hand_out();
             let mut batch = state.spare.pop().unwrap_or_default();
             drop(state);
 
@@ -185,7 +186,26 @@ impl Batch {
         if self.bytes.len() < place.end {
             self.bytes.resize(place.end, 0);
         }
-        let decrypted = keyring.decrypt(datagram, &mut self.bytes[place]);
-        self.datagrams.push((Arrival { from, at, decrypted }, datagram.len()));
+        let decrypted = keyring.decrypt(datagram, &mut self.bytes[place.clone()]);
+        let unpacked = decrypted.and_then(|decrypted| Unpacked::of(&self.bytes[place], decrypted));
+        self.datagrams.push((Arrival { from, at, decrypted, unpacked }, datagram.len()));
+    }
+
+    fn drain(&mut self, mut handle: impl FnMut(Arrival, &mut [u8])) {
+        let (mut datagrams, mut bytes) = (self.datagrams.drain(..), &mut self.bytes[..self.len]);
+        while let Some((arrival, len)) = datagrams.next() {
+            let (datagram, rest) = bytes.split_at_mut(len);
+            // All of this is in another core's cache.
+            if let [(next, _), later @ ..] = datagrams.as_slice() {
+                prefetch(&rest[..rest.len().min(FRONT_BYTES)]);
+                prefetch(later.get(..1).unwrap_or_default());
+                if let Some(unpacked) = &next.unpacked {
+                    unpacked.prefetch();
+                }
+            }
+            handle(arrival, datagram);
+            bytes = rest;
+        }
+        self.len = 0;
     }
 }

@@ -14,6 +14,8 @@ pub struct Queue<T> {
 struct State<T> {
     items: VecDeque<T>,
     closed: bool,
+    /// A consumer has been woken, and will wake the next if it leaves any items.
+    is_waking: bool,
 }
 
 /// The queue is closed, and its consumers should end.
@@ -30,10 +32,24 @@ impl<T> Queue<T> {
         }
     }
 
+    /// Like [`push`](Self::push), but the consumers wake each other. That saves the caller a system call for each of
+    /// many items, and the last consumer starts a little later.
+    pub(crate) fn push_cheaply(&self, item: T) {
+        let mut state = self.state.lock();
+        if !state.closed {
+            state.items.push_back(item);
+            state.is_waking = state.is_waking || self.pushed.notify_one();
+        }
+    }
+
     /// Waits for an item, for at most `patience` if that is given.
     pub fn pop(&self, patience: Option<Duration>) -> Result<Option<T>, Closed> {
         let mut state = self.state.lock();
-        let idle = |state: &mut State<T>| state.items.is_empty() && !state.closed;
+        let idle = |state: &mut State<T>| {
+            // Any consumer that looks takes over from the one that was woken.
+            state.is_waking = state.is_waking && state.items.len() > 1 && self.pushed.notify_one();
+            state.items.is_empty() && !state.closed
+        };
         match patience {
             Some(patience) => drop(self.pushed.wait_while_for(&mut state, idle, patience)),
             None => self.pushed.wait_while(&mut state, idle),
@@ -66,7 +82,7 @@ impl<T> Queue<T> {
 impl<T> Default for Queue<T> {
     fn default() -> Self {
         Self {
-            state: Mutex::new(State { items: VecDeque::new(), closed: false }),
+            state: Mutex::new(State { items: VecDeque::new(), closed: false, is_waking: false }),
             pushed: Condvar::new(),
         }
     }

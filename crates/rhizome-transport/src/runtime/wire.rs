@@ -40,9 +40,9 @@ impl Wire {
         }
     }
 
-    /// A single core has nobody to share a flow with.
-    pub fn has_flow(&self) -> bool {
-        self.cores > 1 && self.flow.is_on()
+    /// The node's cores, while it has a flow. A single core has nobody to share one with.
+    pub fn flow_cores(&self) -> Option<usize> {
+        (self.cores > 1 && self.flow.is_on()).then_some(self.cores)
     }
 
     /// Call this in each turn. The last of the `datagrams` arrived `at` that time.
@@ -55,7 +55,7 @@ impl Wire {
 
     /// Starts the reader and the sender, if they are needed for the first time.
     pub fn start_threads<D: 'static>(&mut self, engine: &Arc<Engine<D>>) {
-        if self.has_threads || self.cores < CORES_FOR_THREADS || !self.has_flow() {
+        if self.has_threads || self.cores < CORES_FOR_THREADS || !self.flow.is_on() {
             return;
         }
         let (inlet, outlet) = (Arc::clone(&self.inlet), Arc::clone(&self.outlet));
@@ -72,7 +72,7 @@ impl Wire {
 
     /// Sends every datagram that the mesh has ready at `now`.
     pub fn transmit(&mut self, now: Time, mesh: &mut Mesh) {
-        let datagrams = if self.has_threads && self.has_flow() {
+        let datagrams = if self.has_threads && self.flow.is_on() {
             self.outlet.hand_over(now, mesh)
         } else {
             self.outlet.send(now, mesh)

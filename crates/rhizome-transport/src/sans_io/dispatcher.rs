@@ -28,7 +28,7 @@ pub struct Dispatcher<R> {
     allowance: Allowance,
     /// `None` on a machine with too few cores to spread the work.
     load: Option<Load>,
-    has_flow: bool,
+    flow_cores: Option<usize>,
     publishing: Publishing<R>,
     vitals: Vitals,
 }
@@ -38,7 +38,7 @@ impl<R> Default for Dispatcher<R> {
         Self {
             allowance: Allowance::default(),
             load: None,
-            has_flow: false,
+            flow_cores: None,
             publishing: Publishing::default(),
             vitals: Vitals::default(),
         }
@@ -50,19 +50,19 @@ impl<R> Dispatcher<R> {
     /// relay carries. They also share each pass over a block of more than 8 MiB.
     ///
     /// Use it with three cores or more, as a node does. It is not the default because with fewer the hand-overs
-    /// only cost CPU. See `journal/cores.md`.
+    /// pay only under a [flow](Mesh::set_flow). See `journal/cores.md`.
     pub fn with_spare_cores() -> Self {
         Self { load: Some(Load::default()), ..Self::default() }
     }
 
     /// Whether the packet thread should leave all that it can to other threads.
     pub fn has_heavy_load(&self) -> bool {
-        self.has_flow || self.load.as_ref().is_some_and(Load::is_heavy)
+        self.flow_cores.is_some() || self.load.as_ref().is_some_and(Load::is_heavy)
     }
 
-    /// Says that the load has been heavy for long, which makes even a second core worth its hand-overs.
-    pub(crate) fn set_flow(&mut self, has_flow: bool) {
-        self.has_flow = has_flow;
+    /// See [`Mesh::set_flow`]. A flow is a heavy load even for two cores.
+    pub(crate) fn set_flow(&mut self, cores: Option<usize>) {
+        self.flow_cores = cores;
     }
 
     pub(crate) fn vitals(&self) -> &Vitals {
@@ -164,6 +164,7 @@ impl<R> Dispatcher<R> {
     pub fn turn(&mut self, env: &mut impl Environment<Reply = R>) {
         let now = env.now();
         env.mesh().set_heavy_load(self.has_heavy_load());
+        env.mesh().set_flow(self.flow_cores);
         env.handle_timeout(now);
         self.allowance.set_strides(env.mesh().takes_strides());
         self.vitals.note_turn(now);
@@ -188,7 +189,9 @@ impl<R> Dispatcher<R> {
         let mut unsent_since = None;
         while let Some(job) = env.mesh().poll_job(now) {
             let is_tiny = self.allowance.admits_tiny(now, &job);
-            if is_tiny || !self.has_heavy_load() && self.allowance.admits(now, &job) {
+            let is_pressing = self.flow_cores.is_some() && Allowance::is_pressing(&job);
+            if is_tiny || is_pressing || !self.has_heavy_load() && self.allowance.admits(now, &job)
+            {
                 let (done, ended) = (env.run(job), env.now());
                 self.allowance.spend(now, ended);
                 env.mesh().handle_done(ended, done);
