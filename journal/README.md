@@ -156,7 +156,8 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Checking stored blocks](scrubbing.md) | current | |
 | [A new roster is prepared off the packet thread](roster-aside.md) | current | |
 | [Live blocks first for the disk, and the validator for the API](disk-and-readers.md) | current | |
-| [Several cores](cores.md) | current | |
+| [Several cores](cores.md) | partly superseded | [a flow](flow.md) |
+| [A flow](flow.md) | current | |
 | [Real hosts](real-hosts.md) | current | |
 | [The key of direct datagrams](direct-key.md) | current | |
 | [The API's token](api-token.md) | current | |

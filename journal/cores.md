@@ -1,5 +1,7 @@
 # Several cores when the load needs them
 
+> **Partly superseded:** two cores, the socket, mixing and sealing (see [a flow](flow.md)).
+
 **A relay on four cores carries twice what it did, 161 to 185 MB/s for 82 to 94, and 187 to 217 when it is kept full. The aim of 500 is missed.** On this processor `cut-off` itself holds a chain below 350.
 
 All figures are from real processes on a shared host.
