@@ -85,14 +85,32 @@ impl DropMeter {
     }
 
     fn kernel_count(&self) -> Option<u32> {
-        ["/proc/net/udp", "/proc/net/udp6"].into_iter().find_map(|table| {
-            let table = fs::read_to_string(table).ok()?;
-            let counts = table.lines().filter_map(|row| {
+        let tables = ["/proc/net/udp", "/proc/net/udp6"].repeat(3);
+        tables.into_iter().find_map(|table| self.count_in(&fs::read_to_string(table).ok()?))
+    }
+
+    /// A table that changes while it is read can have a row twice, or lack one.
+    fn count_in(&self, table: &str) -> Option<u32> {
+        let count_of = |own: &str| {
+            table.lines().find_map(|row| {
                 let mut fields = row.split_whitespace();
-                fields.nth(9).filter(|inode| self.inodes.iter().any(|own| own == inode))?;
+                fields.nth(9).filter(|&inode| inode == own)?;
                 fields.nth(2)?.parse().ok()
-            });
-            counts.reduce(u32::wrapping_add)
-        })
+            })
+        };
+        self.inodes.iter().try_fold(0, |sum: u32, own| Some(sum.wrapping_add(count_of(own)?)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_that_comes_twice_counts_once_and_a_missing_one_gives_no_count() {
+        let (meter, row) =
+            (DropMeter::new(&[7, 8]), |inode| format!("{}{inode} 2 0 5\n", "0 ".repeat(9)));
+        assert_eq!(meter.count_in(&[7, 7, 9, 8].map(row).concat()), Some(10));
+        assert_eq!(meter.count_in(&[8, 9].map(row).concat()), None);
     }
 }
