@@ -70,3 +70,14 @@ Datagrams did not rise among the 100: 503 to 491 sent. Among the 3,000 they were
 
 **That build's views were not whole after 141 s among 3,000.** The mean node had verified 3,100 reports, where about 3,900 were due by calculation. A lost request for a page was repeated after 1 s,
 so a node read a neighbour's log at 20 places a second while that grew by 30. Now it asks again after 0.4 s, and a page leaves out what its reader has listed. The two were not measured apart.
+
+| 3,000 nodes with that cure. The run without reports is of the first build. | Sent, kB | CPU, ms |
+|---|---|---|
+| 10 to 30 s after all have started | 84 to 104 | 5.6 to 12.1 |
+| 100 to 110 s after, when the checks have died down | 79 or 90, to 85 | 5.3 or 5.9, to 7.0 |
+| The 20 s in which a sixth are killed and come back | 107 to 136 | 10.7 to 16.7 |
+
+The mean node verified 3,850 reports in 131 s. At the end it lacked 400, which is what the restarted sixth alone should lack after 18 s. The run does not count the two groups apart.
+
+**Catching up costs about 6 ms in 2 s, which is 2.5 % of a relay's CPU for a block,** for 100 s after a cold start. While large blocks pass, ordinary reports get as little as a quarter of the time.
+Only a unit test shows that: no run of 3,000 had large blocks, so what reports add to their p99 was not measured.
