@@ -107,6 +107,18 @@ The cut and the cure each took 10 s to reach all machines.
 
 Five nodes broke `catch-up`, by up to three blocks. They were on two machines whose hosts took 58 to 71 % throughout, and which had no time left beside the live blocks.
 
+## On 24 machines afterwards
+
+137 nodes without IFMA or hogs, 12 blocks, three runs each in turns. `6d663e04` has the seam, the threads for flows and [early service for strained nodes](strained-nodes.md).
+
+| | p50 | p99, ms | A relay's CPU, ms | Datagrams | The host took, % | Broken |
+|---|---|---|---|--:|---|---|
+| 0.5.0 | 1,151; 1,180; 1,220 | 1,330; 1,416; 1,513 | 411; 415; 420 | 21,794 | 5; 6; 8 | `on-time` and `recovers` in all three |
+| `6d663e04` | 965; 979; 1,038 | 1,166; 1,160; 1,460 | 312; 318; 335 | 19,835 | 3; 4; 9 | The same in the third |
+
+That is 0.83 of the p50 and 0.77 of the CPU, where the aims are 0.75 and 0.6. Two machines ended each run late, and so began the next about 5 s late.
+Three more runs between those are void: they had the keys of the run before, whose last nodes gave them its blocks.
+
 ## Older runs
 
 These had three nodes on two cores, unless they say otherwise.

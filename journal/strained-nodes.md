@@ -1,7 +1,8 @@
 # A strained node is served early, and works in strides
 
-**A node that is much slower than its fellows now asks for its generations as early as a relay does. Beside a hog that takes 85 ms off 1,520, and costs the others nothing that we could measure.**
+**A node that is much slower than its fellows now asks for its generations as early as a relay does. Beside a hog that takes 85 ms off 1,520, and costs the others up to 20 ms and 450 datagrams.**
 The switch `strides` takes off another 35 to 60 ms. Fewer frames, other bursts and hints to the scheduler gained nothing.
+**No whole run has shown a gain at the p99,** and neither change has run at full size.
 
 ## The question for 24 machines
 
@@ -40,6 +41,24 @@ Nobody waits for such a node, so it need not react soon.
 | The first four together, without IFMA, where the CPU is 211 ms | −61 | −19 | −12 |
 
 No part stands out of the noise, but their sum does. The switch has those four, with half of the upkeeps in place of a third, so that none comes later than at an idle node.
+
+## Whole runs
+
+Three runs of 20 blocks each, in turns, without IFMA.
+
+| | Hogged nodes' p50, ms | The others' | p99 of all |
+|---|---|---|---|
+| `232677db` | 1,451; 1,424; 1,493 | 1,076; 1,055; 1,065 | 1,759; 1,738; 1,963 |
+| `6ab0926b`, which serves them early | 1,321; 1,414; 1,401 | 1,081; 1,079; 1,084 | 1,832; 2,163; 1,811 |
+| The same with `strides` and `reports` | 1,319; 1,308; 1,310 | 1,079; 1,052; 1,048 | 1,907; 1,885; 1,729 |
+
+**The hogged nodes' median falls by 140 ms, and the p99 does not fall at all.** Here that is the slowest twentieth of their deliveries, which has two other causes.
+
+- **The first block** took them 1,650 to 1,890 ms in every run, since no node is strained until it has carried one.
+- **One machine in Asia** had a median of 1,370 to 1,770 ms in all three builds. In its worst runs its host took 5 to 8 % beside the hog, though once only 1 %.
+
+We tried to foretell the strain from the lateness of an idle node's timers, which at full size followed the host's share. [That patch](../prototypes/foretold-lag.patch), against `e8c33b81`, gained nothing.
+The first block took 1,626, 1,596 and 1,620 ms with it, and 1,541, 1,542 and 1,606 without, though the hosts took 13 % against 8. We did not check that it made those nodes strained in time.
 
 ## What gained nothing
 

@@ -21,7 +21,7 @@ pub struct Preview {
     pub reports: bool,
 
     /// A strained node works in long strides: it wakes less often, and keeps its jobs on the packet thread. Beside a hog
-    /// that saves a tenth of its CPU and 4 % of its time. It is off because it changes the runs with slow nodes. Turn it
+    /// that saves 4 to 9 % of its CPU and about 4 % of its time. It is off because it changes the runs with slow nodes. Turn it
     /// on with the others. See `journal/strained-nodes.md`.
     pub strides: bool,
 }
