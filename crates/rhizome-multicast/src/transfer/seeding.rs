@@ -49,6 +49,8 @@ const RELEASE_LEAD: usize = 48;
 /// With fewer members than this, pulls reach everyone in a hop or two, and parity for a generation
 /// that has had a second copy would only be received as well.
 const DEEP_FROM: usize = 100;
+/// A narrow grant below this rate in bit/s is that of a slow line. It is a fifth of the envelope's least.
+const SLOW_LINE: u64 = 40_000_000;
 /// How long the stripes go on moving once a producer's links have come up.
 const TREES_FORM_IN: Duration = Duration::from_secs(4);
 /// The score penalty, in milliseconds, at which a neighbour's [reliability](Seeding::reliability)
@@ -429,7 +431,7 @@ impl Seeding {
     /// at every hop. Returns whether any was released.
     fn release_parity<B: Backend>(&mut self, view: &View<'_, B>) -> bool {
         let near_end = &self.first_copies[self.enough.saturating_sub(RELEASE_LEAD)..];
-        if near_end.iter().all(Option::is_none) {
+        if near_end.iter().all(Option::is_none) || is_among_slow_lines(view) {
             return false;
         }
         let is_failing = |slot| self.failing.contains(slot);
@@ -539,6 +541,16 @@ fn usual_rtt_ms<B: Backend>(view: &View<'_, B>) -> f32 {
     };
     median(witnesses(view).map(|(_, neighbour)| rtt_ms(neighbour))).unwrap_or(0.0)
         + 2.0 * in_ms(view.climb())
+}
+
+/// Whether most neighbours are on slow lines, beside some that are not, in a shallow mesh. The slow ones show too late what
+/// has spread. The others take second copies meanwhile, and would receive parity as well.
+fn is_among_slow_lines<B: Backend>(view: &View<'_, B>) -> bool {
+    let grants = view.neighbours.iter().filter_map(|(_, neighbour)| neighbour.link.grant);
+    let slow = grants.clone().filter(|grant| grant.is_narrow && grant.bits_per_s < SLOW_LINE);
+    view.members < DEEP_FROM
+        && 2 * slow.count() > view.neighbours.len()
+        && grants.filter(|grant| !grant.is_narrow).count() >= 2
 }
 
 /// Whether bursts of loss explain why a neighbour has lost a stripe, and has yet to pass on its copies.
