@@ -78,3 +78,6 @@ The two runs that the stored baseline listed as breaking `neighbours` now hold, 
 
 That run broke again after the next change, and needed no waiver. The spammer had pushed an early block whose header the node put off. Fifty seconds later the node fetched it from twelve others.
 A producer whose pieces came without a header now keeps its place: `unheaded.rs` in `rhizome-multicast`.
+
+Draw 400397 then broke again. A restarted node got nothing of a live block, since each new neighbour kept a place for the one that it had displaced. It then claimed the waiver at all ten, of which four had really served twelve.
+Such a node now gives its neighbours of that time a second first.

@@ -24,6 +24,8 @@ pub struct Opening {
     pub distance: u64,
     /// The [peers](Closed::peers) of the last attempt.
     pub former_peers: Vec<PeerId>,
+    /// When the header came, if the block was live then.
+    pub seen_live_at: Option<Time>,
     /// The producer was caught cheating in an earlier attempt.
     pub is_forged: bool,
 }
@@ -51,6 +53,7 @@ impl<B: Backend> Multicast<B> {
             former_peers.push(opening.producer);
         }
         transfer.resume(former_peers, opening.is_forged);
+        transfer.set_seen_live(opening.seen_live_at);
         self.transfers.insert(transfer);
         id
     }

@@ -81,6 +81,8 @@ pub struct Transfer<B: Backend> {
     spread: Option<Spread>,
     /// An earlier transfer of the block has exchanged pieces.
     is_resumed: bool,
+    /// When the header came, if an earlier transfer began while the block was live.
+    seen_live_at: Option<Time>,
     /// Its producer was caught cheating in an earlier transfer, so more peers are no cure for a stall.
     is_forged: bool,
     /// Somebody has asked for the block by hash, and is waiting.
@@ -111,6 +113,7 @@ impl<B: Backend> Transfer<B> {
             seeding: None,
             spread: None,
             is_resumed: false,
+            seen_live_at: None,
             is_forged: false,
             is_sought: false,
             is_pressing: false,

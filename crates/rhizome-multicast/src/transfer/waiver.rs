@@ -52,7 +52,23 @@ impl<B: Backend> Transfer<B> {
             || around.congestion.is_starved(now);
         let is_last_hope = has_met_fault || now - holder.joined_at > LAST_HOPE_AFTER;
         self.needs_others(now)
+            && !self.tries_older_links(now, holder, around)
             && (self.is_new() || self.is_pressing || (is_last_hope && !self.is_trying_others(now)))
+    }
+
+    /// Says when the header came, if that was while the block was live.
+    pub fn set_seen_live(&mut self, at: Option<Time>) {
+        self.seen_live_at = at;
+    }
+
+    /// Whether a node that got nothing of a live block has yet to give its neighbours of that time their [`STEP`]. Those
+    /// had at most eleven others, and refused it only for the sake of one that had just left. A later `holder` had twelve.
+    fn tries_older_links(&self, now: Time, holder: &Neighbour, around: &Neighbourhood) -> bool {
+        let Some(seen_at) = self.seen_live_at.filter(|_| self.is_new()) else { return false };
+        !self.is_pressing
+            && holder.joined_at > seen_at
+            && self.assembly.stalled_for(now) <= STEP
+            && around.neighbours.sources().any(|(_, other)| other.joined_at <= seen_at)
     }
 
     fn needs_others(&self, now: Time) -> bool {
@@ -105,7 +121,7 @@ mod tests {
 
     use super::*;
     use crate::backend::Ristretto;
-    use crate::fixtures::{ME, PRODUCER, at, header, neighbourhood};
+    use crate::fixtures::{ME, PRODUCER, at, header, link, neighbourhood};
     use crate::job::BlockId;
     use crate::slot::SlotSet;
     use crate::transfer::Assembly;
@@ -175,6 +191,25 @@ mod tests {
             is_recovering(&transfer, after(100), &around)
         };
         assert_eq!([false, true].map(is_recovering), [false, true]);
+    }
+
+    #[test]
+    fn a_node_that_got_nothing_of_a_live_block_first_asks_its_neighbours_of_that_time() {
+        let id = BlockId { height: Height(1), attempt: 2 };
+        let mut transfer =
+            Transfer::<Ristretto>::new(Assembly::new(after(0), id, header(1, 100_000), PRODUCER));
+        transfer.set_seen_live(Some(at(5000)));
+        let (around, mut later) = (neighbourhood(ME, &[10; 3]), neighbourhood(ME, &[]));
+        later.join(
+            at(6000),
+            (PeerId(99), around.neighbours.get(0).unwrap().role),
+            link(at(6000), 10),
+            [0; 32],
+        );
+        let asks =
+            |ms| transfer.is_recovering(after(ms), later.neighbours.get(0).unwrap(), &around);
+        assert!(is_recovering(&transfer, after(100), &around));
+        assert_eq!([100, 1100].map(asks), [false, true]);
     }
 
     #[test]
