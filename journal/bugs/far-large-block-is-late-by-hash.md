@@ -6,7 +6,7 @@
 
 **Cause.** Not traced. By reading, the query, the offer and the first request each cross every hop, and then the window of each hop (R14) begins at 16 generations and grows by the round trip.
 
-**Fix.** None was tried.
+**Fix.** None was tried for that. One run got no block in 5 s, since single copies of one manifest were lost in a row, each a round trip or more apart, and its pieces expired twice. After three lost copies, a peer that searches now gets three at a time.
 
 **Test.** `a_large_block_comes_within_3_s_over_two_long_lossy_hops` in `crates/rhizome-lab/tests/control_plane/by_hash.rs` is expected to fail.
 

@@ -64,6 +64,8 @@ const FIRST_HOP_SHARE: f32 = 1.0 / 6.0;
 /// A peer is also greedy if it has taken this share of a block more than it reports as complete.
 /// For an honest peer, what is still in flight or incomplete at the end is far less.
 const UNADMITTED_SHARE: f32 = 0.15;
+/// A peer that searches has a deadline. Once it has lost so many copies of a manifest, it gets as many at a time.
+const UNLUCKY_MANIFESTS: u8 = 3;
 /// How many times a manifest is sent ahead of its pieces. After that it goes only with them.
 const MAX_MANIFESTS_AHEAD: u8 = 3;
 /// How many copies of a manifest go to one peer before the pieces of all peers. Any more wait their
@@ -475,6 +477,11 @@ impl Upload {
         let copies = match (report.has_manifest(), is_awaited) {
             (true, _) => 0,
             (false, false) => 1,
+            (false, true)
+                if self.peers[slot].has_searched && sent.manifests >= UNLUCKY_MANIFESTS =>
+            {
+                redundancy.manifest_copies().max(UNLUCKY_MANIFESTS.into())
+            }
             (false, true) => redundancy.manifest_copies(),
         };
         // Without pieces, a copy that was lost is replaced only when no other is left in flight.
