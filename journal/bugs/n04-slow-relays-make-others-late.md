@@ -42,4 +42,4 @@ Neither is in 0.5.0. The first leaves the false cuts, and opens the window of ov
 A producer no longer [takes what it has dealt a first hop for greed](../seeds-of-the-compact-format.md), which had caused both breaches of `lean` among seeds 1 to 17.
 
 **Seed 8 broke `lean` again, at 1.425.** The slow neighbours showed too late what had spread, so the producer released up to 61 generations of parity beside the second copies.
-In a shallow mesh it now releases none while most neighbours grant under 40 Mbit/s and two are not narrow. Simulated, seed 8 gives 1.327, and seeds 1 to 24 hold both promises, at 1.23 to 1.36 and up to 1,296 ms.
+In a shallow mesh it now releases none while most neighbours grant under 40 Mbit/s and two are not narrow. Simulated, seed 8 gives 1.327, and `lean` holds on all of seeds 1 to 200, so `they_are_lean_among_slow_relays_on_further_seeds_too` is a plain test of 18 to 32. `on-time` breaks on 5 of the 200, as it did on about one in fifty.

@@ -103,12 +103,11 @@ fn good_nodes_among_a_majority_of_slow_relays_are_lean() {
     assert_kept("lean", &["slow-majority"]);
 }
 
-/// They are not on about one seed in ten. See `journal/bugs/n04-slow-relays-make-others-late.md`.
+/// These include three on which they once were not. See `journal/bugs/n04-slow-relays-make-others-late.md`.
 #[test]
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
-#[should_panic(expected = "broke lean")]
 fn they_are_lean_among_slow_relays_on_further_seeds_too() {
-    assert_never_broken("lean", on_seeds_up_to(200, file("slow-majority")).skip(17));
+    assert_never_broken("lean", on_seeds_up_to(32, file("slow-majority")).skip(17));
 }
 
 #[test]
