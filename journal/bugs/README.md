@@ -80,7 +80,7 @@ None of these loses a block.
 | Promise | It breaks |
 |---|---|
 | `on-time`, `recovers` | [By up to half a second when delays rise by 100 ms under load](rising-delay-cuts-the-downlink.md), [in bursts that lose most packets](n02-partial-bursts-cut-the-rate.md), [by seconds, on a few seeds, if most relays are slow](n04-slow-relays-make-others-late.md), [just after lines change](n05-block-after-a-change-of-lines-is-late.md), [for the backlog after a pause](k07-backlog-after-a-pause-is-late.md), [beside BBR on a shared path or a lossy line of up to 500 Mbit/s](bbr-flow-starves-a-producer.md), [when many first hops fail](late-behind-failed-first-hops.md), [on a very slow disk or a card that loses long runs](b174-slow-disks-and-long-runs.md), [by seconds while positions stand still or a restarted producer lacks witnesses](late-mixes-of-the-sixth-edition.md), [in a few other fault mixes](b164-fresh-fault-mixes-are-late.md), and [on machines that are short of CPU](late-on-busy-machines.md). |
-| `lean` | [When delays wander](k05-wandering-delays-break-lean.md), slightly [in partial bursts](n06-partial-bursts-break-lean.md) and beside BBR, sometimes [among a majority of slow relays](n04-slow-relays-make-others-late.md), [when blocks are rare](n10-rare-blocks-break-lean.md), and [in a few untraced settings](b100-other-breaches-of-lean.md). |
+| `lean` | [When delays wander](k05-wandering-delays-break-lean.md), slightly [in partial bursts](n06-partial-bursts-break-lean.md) and beside BBR, [when blocks are rare](n10-rare-blocks-break-lean.md), and [in a few untraced settings](b100-other-breaches-of-lean.md). |
 | `stable` | [Overloaded lines](p09-overloaded-lines-carry-too-little.md) may carry under half of what they could if the loss comes in bursts. [A slow node](n01-slow-node-delivers-nothing.md) may use under 80 % of its line. |
 | `polite` | [Policers and narrow shared lines](n08-policers-are-flooded.md) drop 15 % or more, [above all under a load with no pauses](n09-random-loss-is-believed-for-ever.md). Set `uplink_mbit` and `downlink_mbit`. Beside BBR a node's own queue drops two thirds. [A narrow open follower that restarts](restarted-open-followers-are-flooded.md) can drop over half. |
 | Others | A block that its producer cancels in flight [can go on](na4-cancelled-block-goes-on-from-its-producer.md). [Some profiles miss their aims](b115-profiles-miss-their-aims.md). Withholders can [add half to a short block's time](withholders-stay-in-small-forests.md). After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. A reload [needs no `--disown` for a block that is still being signed](op5-reload-misses-the-block-being-signed.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
