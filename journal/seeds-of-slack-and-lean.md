@@ -1,7 +1,7 @@
 # What the seeds of slack and lean showed
 
 **Turning on [slack](slack.md) and [lean](real-waste.md#what-lean-has) failed eleven of the 243 tests in `simulator`, and cost most cases of the regression suite 12 ms.**
-This entry has long blocks, a slow node that catches up, a restarted producer and the suite. All figures are simulated.
+This entry has the suite, long blocks, a slow node that catches up, a restarted producer, and what their cures showed in turn. All figures are simulated.
 
 ## Every case was slower
 
@@ -53,13 +53,25 @@ A start wins [three rounds](numbered-starts.md), each of which lasts until a quo
 While a client waits and answers still come, the producer now asks every 60 ms in place of 200. That mix's p99 fell from 1,651 to 381 ms. Mixes 413 and [7401896](bugs/late-mixes-of-the-sixth-edition.md) hold again too.
 Other rules had changed those runs as well, so we cannot say how much of that is the cure's.
 
+## The next seeds
+
+| Test | Cause | Cure | Before → after |
+|---|---|---|---|
+| `a_line_that_is_too_slow_for_all_blocks_delivers_steadily` | A node on 30 Mbit/s takes old blocks in place of the live one. Its senders held those back for each live block, and the line stood idle. | A sender with cores to spare does not hold back what goes to a narrow grant of under 50 Mbit/s. | Seeds 1 and 2 fell up to 1.4 s behind 80 % of the line. Four seeds now stay 1.9 s ahead. |
+| Mix 31090 | Under reordering, one link that shows no queue disputes a train, and the search doubles. It reached 2,000 Mbit/s on a line of 300, and trains under jitter are now four times as long. | A train of four times the rate or more keeps its old length. | The uplink dropped 16.4 → 0.6 %. |
+| Mix 12 of the seventh edition | A hostile producer's early block spreads by pulls. Its last receivers were unready for a moment, since most neighbours offered it. | At a node that its polls show to be up to date, among several producers, such a block has 4 s, as a live one has. | `ready` holds. |
+| `slow_machines_stop_relaying_…` | With [its lead](strained-nodes.md), a slow node has each generation early, and so was pulled from. | A pull from a peer that lags by 25 ms, and twice as long as the asker, has a handicap of 150 ms. | Such nodes sent 2.5 MB a block at the 90th percentile, where 2.1 are allowed. A trial that ignored the asker's lag gave 1.5, and one without the lead 0.95. |
+| `the_blocks_of_a_backlog_spread_…` | The lead lengthens the tree delay, and so the producer's window. | On crowded machines the window goes by the usual tree delay at most. | By itself 1,125 → 1,085 ms, as without the lead. 1,095 are allowed, so little is to spare. |
+
 ## What holds by chance
 
 These passed once other changes had reshuffled their seeds, and no cure was made.
 
 | Test | What it showed |
 |---|---|
-| Mix 15 of the seventh edition | A wiped producer had two neighbours, behind bursts of loss. Its search doubled up to 1,600 Mbit/s on a line of 300, which dropped 15 % of its traffic. With two links, one that shows no queue disputes a train, and the search goes on. |
+| Mix 15 of the seventh edition | A wiped producer had two neighbours, behind bursts of loss. Its search doubled up to 1,600 Mbit/s on a line of 300, which dropped 15 % of its traffic. That is probably mix 31090's cause, but it had gone before the cure. |
+| Mix 1112938 with no position | A p99 of 1,749 ms, which we did not trace. |
+| `a_producer_whose_line_nearly_fails_…` | Seed 2 carried just under 80 % of its backlog, and now 83 %. Seeds 1 to 6 carry 81 to 100 %. After the dip, the uplink's limit needs about 3 s to return. |
 | `blocks_of_an_outage_go_down_the_trees_on_other_seeds_too` | One seed of 40 had the producer send 2.81 times the blocks, where 2.79 were allowed. That is [K8](bugs/k08-cut-off-producer-is-not-busy.md). |
 | `crowded/storm.toml` | [Its thirteenth peer](slack.md#what-is-left) did not show on seeds 201 to 203 with both switches. [K9](bugs/k09-more-than-twelve-peers.md) stays open. |
 | `a_block_that_a_pause_left_half_sent_is_lean` | It expects [K7](bugs/k07-backlog-after-a-pause-is-late.md), which none of its 17 runs showed with the switches. One does again. |

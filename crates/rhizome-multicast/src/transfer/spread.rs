@@ -76,7 +76,9 @@ struct Progress {
 
 impl Progress {
     fn taken<B: Backend>(&self, view: &View<'_, B>) -> f32 {
-        let delay_ms = view.tree_delay_ms().max(1.0) + view.flow_queue_ms;
+        // On crowded machines the tree delay includes the strained nodes' lead, which puts nothing more on its way.
+        let most_ms = if crowding(view) > 0.0 { f32::from(USUAL_TREE_DELAY_MS) } else { f32::MAX };
+        let delay_ms = view.tree_delay_ms().clamp(1.0, most_ms) + view.flow_queue_ms;
         self.taken * (-in_ms(view.now - self.heard_at) / delay_ms).exp()
     }
 }

@@ -17,6 +17,8 @@ const MAX_PULLS: usize = 48;
 /// ahead of it. Such a pull probably duplicates what is crossing that path already, and delays what
 /// other nodes are waiting for.
 const NARROW_TOLL: f32 = 64.0;
+/// A peer is slow if its socket lags by this many milliseconds, and twice as long as this node's.
+const SLOW_LAG_MS: f32 = 25.0;
 
 /// A peer that could send more of a generation.
 #[derive(Clone, Copy)]
@@ -74,8 +76,11 @@ fn source<B: Backend>(
     }
 
     let (is_complete, was_live) = (report.rank() >= pieces, view.block.born().is_some());
+    let lag_ms = f32::from(view.trees.socket_lag_of(slot));
     let handicaps_ms = [
         (!is_complete, 30.0),
+        // A slow node is served early so that it finishes in time, and not so that it relays.
+        (lag_ms >= SLOW_LAG_MS.max(2.0 * view.usual_lag_ms), 150.0),
         (sender.served == 0, 20.0),
         (pending.late.contains(slot), 300.0),
         // Everyone is waiting for the producer's uplink.
@@ -92,7 +97,7 @@ fn source<B: Backend>(
         .map(|rate| (sender.requested as f32 + toll()) * generation_bits * 1e3 / rate as f32);
     let wait_ms = in_ms(neighbour.link.rtt + neighbour.backlog)
         + narrow_ms.unwrap_or(0.0)
-        + 2.0 * f32::from(view.trees.socket_lag_of(slot))
+        + 2.0 * lag_ms
         + 2.0 * sender.pulls as f32
         + view.scores.penalty(neighbour.id)
         + handicaps_ms.iter().filter(|(applies, _)| *applies).map(|(_, ms)| ms).sum::<f32>();
