@@ -354,9 +354,9 @@ fn a_node_that_is_short_of_cpu_gets_live_blocks_on_time_while_it_catches_up() {
     assert_never_broken("recovers", on_seeds_up_to(3, starved_node_is_wiped()));
 }
 
-/// Open: see `journal/bugs/cp2-catch-up-starves-live-blocks.md`.
+/// Other seeds may still break: see `journal/bugs/cp2-catch-up-starves-live-blocks.md`.
 #[test]
-#[should_panic(expected = "broke recovers")]
+#[ignore = "takes a minute of CPU time; .ci/run includes it"]
 fn it_gets_them_on_time_on_other_seeds_too() {
     assert_never_broken(
         "recovers",
