@@ -59,7 +59,7 @@ Other rules had changed those runs as well, so we cannot say how much of that is
 |---|---|---|---|
 | `a_line_that_is_too_slow_for_all_blocks_delivers_steadily` | A node on 30 Mbit/s takes old blocks in place of the live one. Its senders held those back for each live block, and the line stood idle. | A sender with cores to spare does not hold back what goes to a narrow grant of under 50 Mbit/s. | Seeds 1 and 2 fell up to 1.4 s behind 80 % of the line. Four seeds now stay 1.9 s ahead. |
 | Mix 31090 | Under reordering, one link that shows no queue disputes a train, and the search doubles. It reached 2,000 Mbit/s on a line of 300, and trains under jitter are now four times as long. | A train of four times the rate or more keeps its old length. | The uplink dropped 16.4 → 0.6 %. |
-| Mix 12 of the seventh edition | A hostile producer's early block spreads by pulls. Its last receivers were unready for a moment, since most neighbours offered it. | At a node that its polls show to be up to date, among several producers, such a block has 4 s, as a live one has. | `ready` holds. |
+| Mix 12 of the seventh edition | A hostile producer's early block spreads by pulls. Its last receivers were unready for a moment, since most neighbours offered it. | At a node that its polls show to be up to date, among several producers, a block above the position has 4 s, as a live one has. | `ready` holds. With no regard to the position, a node that was 40 blocks behind said "ready" too soon. |
 | `slow_machines_stop_relaying_…` | With [its lead](strained-nodes.md), a slow node has each generation early, and so was pulled from. | A pull from a peer that lags by 25 ms, and twice as long as the asker, has a handicap of 150 ms. | Such nodes sent 2.5 MB a block at the 90th percentile, where 2.1 are allowed. A trial that ignored the asker's lag gave 1.5, and one without the lead 0.95. |
 | `the_blocks_of_a_backlog_spread_…` | The lead lengthens the tree delay, and so the producer's window. | On crowded machines the window goes by the usual tree delay at most. | By itself 1,125 → 1,085 ms, as without the lead. 1,095 are allowed, so little is to spare. |
 

@@ -188,6 +188,7 @@ impl<B: Backend> Mesh<B> {
             // A block that came too early to be live spreads by pulls, and some nodes are always its last.
             let is_spreading = self.polls.is_settled()
                 && !may_matter(entry)
+                && entry.height() > table.position().reached()
                 && entry.failures == 0
                 && block.is_some_and(|block| now - block.opened_at() < LIVE_FOR);
             let do_most_offer = holders.len() * 2 > neighbours && !has_other && !is_spreading;
