@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prints what a block costs a real relay in CPU time and datagrams, for several builds or settings in turns.
 
-    scripts/relay_cost.py old/rhizome 'RHIZOME_KERNEL=avx2 RHIZOME_PREVIEW=all new/rhizome' --rounds 3 -- --nodes 24
+    scripts/relay_cost.py old/rhizome 'RHIZOME_KERNEL=avx2 new/rhizome' --rounds 3 -- --nodes 24
 
 Each run is a devnet with 30 % loss and single datagrams, by default of 12 nodes. Flags after `--` go to the devnet.
 A figure is the median relay's, and a run that delivers a wrong block or misses one ends the script.
@@ -42,11 +42,10 @@ class Variant:
 
     def check(self) -> None:
         """A build that knows a variable refuses nonsense in it. An older one would silently measure something else."""
-        for name in ("RHIZOME_KERNEL", "RHIZOME_PREVIEW"):
-            if (os.environ | self.variables).get(name):
-                command, environment = [self.binary, "completions", "bash"], os.environ | {name: "?"}
-                if subprocess.run(command, env=environment, capture_output=True, check=False).returncode == 0:
-                    sys.exit(f"{self.binary} ignores {name}")
+        if (os.environ | self.variables).get("RHIZOME_KERNEL"):
+            command, environment = [self.binary, "completions", "bash"], os.environ | {"RHIZOME_KERNEL": "?"}
+            if subprocess.run(command, env=environment, capture_output=True, check=False).returncode == 0:
+                sys.exit(f"{self.binary} ignores RHIZOME_KERNEL")
 
     def play(self, scenario: str, flags: list[str]) -> None:
         command = [self.binary, "devnet", scenario, "--json", *flags]

@@ -23,7 +23,7 @@ COLUMNS = (
     *("packet_run", "packet_wait", "other_run", "received", "sent", "dropped"),
 )
 PHASES = ("header", "first", "half", "most", "enough", "storing", "stored")
-INHERITED = ("RHIZOME_KERNEL", "RHIZOME_PREVIEW")
+INHERITED = ("RHIZOME_KERNEL",)
 
 
 def read(path: str) -> str:

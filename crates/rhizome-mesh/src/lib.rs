@@ -88,7 +88,6 @@ pub use rhizome_multicast::backend::{Backend, Ristretto};
 pub use rhizome_multicast::block::Block;
 pub use rhizome_multicast::job::{Done, Job, Unsigned, Work};
 pub use rhizome_multicast::messages::votes;
-pub use rhizome_multicast::preview::Preview;
 pub use rhizome_multicast::report::{Counters, CutOff, PeerStatus, Rates};
 pub use rhizome_multicast::settings::Tuning;
 pub use rhizome_multicast::time;

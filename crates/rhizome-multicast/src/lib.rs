@@ -17,7 +17,7 @@ pub use rhizome_congestion::slot;
 pub use rhizome_neighbours::score::Observation;
 pub use rhizome_neighbours::trees::Size;
 use rhizome_neighbours::{neighbourhood, score, trees};
-pub use rhizome_neighbours::{neighbours, preview, settings, time};
+pub use rhizome_neighbours::{neighbours, settings, time};
 
 // Plain data.
 mod around;

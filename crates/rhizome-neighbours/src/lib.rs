@@ -17,7 +17,6 @@ pub mod fixtures;
 mod ledger;
 pub mod neighbourhood;
 pub mod neighbours;
-pub mod preview;
 pub mod score;
 pub mod settings;
 mod socket_lag;

@@ -107,9 +107,10 @@ impl Neighbourhood {
         failed
     }
 
-    /// Whether the node works in long strides, since it is [strained](Strain::is_strained).
+    /// Whether the node works in long strides, since it is [strained](Strain::is_strained): it wakes less often, and keeps
+    /// its jobs on the packet thread. See `journal/strained-nodes.md`.
     pub fn takes_strides(&self) -> bool {
-        self.tuning.preview.strides && self.strain.is_strained()
+        self.strain.is_strained()
     }
 
     /// The time between the pieces of a run. Other neighbours share the downlink, so each piece is

@@ -6,8 +6,6 @@ use rhizome_codec::Format;
 use rhizome_overlay::{Identity, Openness, OverlayTuning, Pin, Roster};
 use serde::{Deserialize, Serialize};
 
-use crate::preview::Preview;
-
 /// What `rhizome_mesh::Config` says, once it has been checked.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -63,8 +61,8 @@ pub struct Tuning {
     pub parity_share: Option<f32>,
     /// Whether the producer makes up for stripes that fail with more parity in the others.
     pub on_demand_parity: bool,
-    /// Changes of behaviour that are not yet the default.
-    pub preview: Preview,
+    /// Whether a member signs reports and passes on those of others. Without them it knows only of itself.
+    pub reports: bool,
 }
 
 mod format_number {
@@ -96,7 +94,7 @@ impl Default for Tuning {
             patient_subtree: 1,
             parity_share: None,
             on_demand_parity: true,
-            preview: Preview::default(),
+            reports: true,
         }
     }
 }

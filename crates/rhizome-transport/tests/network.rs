@@ -20,7 +20,6 @@ async fn a_transport_sees_every_member_and_follows_one_that_advertises_a_host_na
     let (roster, moved_to) = (roster.unwrap(), address(3));
     let transports = [0, 1, 2].map(|index| {
         let mut config = settings::defaults(identity(index), roster.clone());
-        config.tuning.preview.reports = true;
         if index == 2 {
             config.advertise = Some(format!("localhost:{}", moved_to.port()).parse().unwrap());
             config.listen = Some(moved_to);

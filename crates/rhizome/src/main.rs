@@ -51,7 +51,6 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
-    rhizome_mesh::Preview::from_environment()?;
     rhizome_mesh::KernelCeiling::from_environment()?;
     match command {
         Command::Keygen(args) => commands::keygen::run(args),

@@ -232,7 +232,7 @@ impl Drop for Process {
 }
 
 fn is_setting(variable: &OsString) -> bool {
-    const INHERITED: [&str; 3] = ["RHIZOME_LOG", "RHIZOME_KERNEL", "RHIZOME_PREVIEW"];
+    const INHERITED: [&str; 2] = ["RHIZOME_LOG", "RHIZOME_KERNEL"];
     variable.to_str().is_some_and(|name| name.starts_with("RHIZOME_") && !INHERITED.contains(&name))
 }
 

@@ -14,13 +14,8 @@ use crate::net::{Meddler, Net, TURNS, address, identity, members, pin, roster};
 
 const COUNT: usize = 20;
 
-fn with_reports(mut net: Net) -> Net {
-    net.nodes.iter_mut().for_each(|node| node.config.tuning.preview.reports = true);
-    net
-}
-
 fn started(count: usize, loss: f64) -> Net {
-    let mut net = with_reports(Net::new(count, roster(members(count, 1), TURNS)));
+    let mut net = Net::new(count, roster(members(count, 1), TURNS));
     net.loss = loss;
     net.start_all();
     net
@@ -68,7 +63,7 @@ fn restart_at(net: &mut Net, node: usize, listens: Option<SocketAddr>, says: Opt
 fn shares_are_of_the_stake_and_a_member_that_stops_keeps_its_last_word_as_silent() {
     let mut entries = members(8, 1);
     (entries[6].stake, entries[7].stake) = (3, 1 << 60);
-    let mut net = with_reports(Net::new(8, roster(entries, TURNS)));
+    let mut net = Net::new(8, roster(entries, TURNS));
     (0..8).filter(|&node| node != 6).for_each(|node| net.start(node));
     net.run(10_000);
     let nearly_all = net.mesh(0).stake_that_reads(2);
@@ -110,7 +105,7 @@ fn a_member_with_an_empty_disk_outbids_its_last_life_again_and_again() {
 #[test]
 fn a_new_roster_shows_at_once_with_its_newcomer_and_without_the_member_that_left() {
     let all = members(9, 1);
-    let mut net = with_reports(Net::new(9, roster(all[..8].to_vec(), TURNS)));
+    let mut net = Net::new(9, roster(all[..8].to_vec(), TURNS));
     (0..8).for_each(|node| net.start(node));
     net.run(10_000);
     let next = roster([&all[..7], &all[8..]].concat(), TURNS).with_number(2);
@@ -224,7 +219,7 @@ fn a_hidden_member_reports_but_neither_signs_its_address_nor_shows_it_by_a_chall
     let (hidden, sentry, mover) = (7, 1, 5);
     let mut entries = members(8, 1);
     entries[hidden].address = MemberAddress::default();
-    let mut net = with_reports(Net::new(8, roster(entries, TURNS)));
+    let mut net = Net::new(8, roster(entries, TURNS));
     net.nodes[hidden].config.pins = vec![pin(sentry)];
     net.nodes[hidden].config.advertise = Some(address(hidden).into());
     net.nodes[sentry].config.pins = vec![pin(hidden)];
@@ -245,7 +240,7 @@ fn a_hidden_member_reports_but_neither_signs_its_address_nor_shows_it_by_a_chall
 #[test]
 fn a_follower_sees_the_view_and_has_no_part_in_it() {
     let (follower, absent) = (5, 4);
-    let mut net = with_reports(Net::new(6, roster(members(5, 1), TURNS)));
+    let mut net = Net::new(6, roster(members(5, 1), TURNS));
     net.nodes[follower].config.pins = vec![pin(1)];
     net.nodes[1].config.pins = vec![pin(follower)];
     let tap = Rc::new(RefCell::new(Tap::default()));

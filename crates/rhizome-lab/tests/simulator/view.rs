@@ -16,8 +16,7 @@ fn play(attacker: Option<&str>, reports: bool) -> Run {
     if let Some(kind) = attacker {
         scenario.add_attacker(kind);
     }
-    let mut tuning = Tuning::default();
-    tuning.preview.reports = reports;
+    let tuning = Tuning { reports, ..Tuning::default() };
     let plan = scenario.resolve(Map::built_in()).expect("a sound scenario");
     let run = simulate(&plan, Arithmetic::Hollow, &Settings { tuning, ..Settings::default() })
         .expect("a run");

@@ -57,7 +57,7 @@ impl<B: Backend> Mesh<B> {
     }
 
     pub(super) fn review_view(&mut self, now: Time) {
-        if !self.config.tuning.preview.reports || !self.view.poll_review(now) {
+        if !self.config.tuning.reports || !self.view.poll_review(now) {
             return;
         }
         self.view.review_own::<B>(now, self.own_report(), &self.config);

@@ -160,11 +160,6 @@ fn warnings(files: &Settings, config: &Config, is_producer: bool) -> anyhow::Res
         warnings
             .push("it has one source of blocks, and stops whenever that does; pin another".into());
     }
-    if config.advertise.is_some() && !config.tuning.preview.reports {
-        warnings.push(
-            "`advertise` needs RHIZOME_PREVIEW=reports, here and at the other members".into(),
-        );
-    }
     if config.retain_blocks < OWED_BLOCKS {
         warnings.push(format!(
             "`retain_blocks` is below the {OWED_BLOCKS} blocks that a returning node needs"

@@ -34,7 +34,7 @@ impl Release {
     fn command(&self, words: &[&str], node: &Node) -> Command {
         let mut command = Command::new(&self.0);
         command.args(words).arg("--config").arg(&node.files.config);
-        command.env_clear().env("RHIZOME_PREVIEW", "all");
+        command.env_clear();
         command
     }
 

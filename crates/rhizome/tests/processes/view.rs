@@ -11,7 +11,7 @@ use crate::network::{Network, Node, addresses, eventually, rhizome};
 use crate::python::{lacks_python, script};
 
 fn start(node: &mut Node, flags: &[&str]) {
-    node.start_as(node.command().env("RHIZOME_PREVIEW", "reports").args(flags));
+    node.start_as(node.command().args(flags));
 }
 
 fn ready(nodes: usize) -> Network {
