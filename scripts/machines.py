@@ -21,6 +21,7 @@ import urllib.request
 import zipfile
 from pathlib import Path
 
+import time_plot
 import time_table
 import timed_run
 import timings
@@ -280,15 +281,28 @@ def unpack(collected):
                 packed.extractall(archive.with_suffix(""))
 
 
+def read_run(collected: Path) -> timed_run.Run:
+    unpack(collected)
+    return timed_run.Run(collected, INTERVAL_S * 1e3)
+
+
 def table(args):
     """Print where the time went. Several runs are compared first."""
-    for collected in args.collected:
-        unpack(collected)
-    runs = [timed_run.Run(collected, INTERVAL_S * 1e3) for collected in args.collected]
+    runs = list(map(read_run, args.collected))
     if len(runs) > 1:
         time_table.print_comparison(runs)
     for run in runs:
         time_table.print_table(run)
+
+
+def plot(args: argparse.Namespace) -> None:
+    """Print a plot of delivery times, as SVG."""
+    series = {}
+    for name, *collected in args.series:
+        if not collected:
+            raise SystemExit(f"--series {name} needs a directory after its name")
+        series[name] = [[delivery.took for delivery in read_run(Path(run)).deliveries] for run in collected]
+    print(time_plot.svg(series))
 
 
 def partition(args):
@@ -431,6 +445,8 @@ def main():
     option("collected", type=Path)
     option = command(table, has_layout=False)
     option("collected", type=Path, nargs="+", help="a directory for each run")
+    option = command(plot, has_layout=False)
+    option("--series", action="append", nargs="+", required=True, metavar=("NAME", "COLLECTED"), help="a colour's runs")
     args = parser.parse_args()
     args.function(args)
 

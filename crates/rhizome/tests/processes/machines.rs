@@ -46,4 +46,8 @@ fn a_packed_run_gives_the_table_of_where_the_time_went() {
     assert!(phases.is_sorted() && phases[0] >= 0.0, "{table}");
     assert!(median("**All 6 deliveries**") > 0.0 && median("Computing, in the nodes") > 0.0);
     assert!(machines("sum-up run collected").contains("1 of 1 machines recorded the whole run"));
+
+    let plot = machines("plot --series <new> collected collected");
+    assert_eq!(plot.matches("<polyline").count(), 2, "{plot}");
+    assert!(plot.contains("&lt;new&gt;: p99 "), "{plot}");
 }
