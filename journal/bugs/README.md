@@ -11,7 +11,9 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | What you see | What to do |
 |---|---|
 | Nodes without a position prune their window for far blocks if [over a third of the producers lie](b4-keepers-lead-nodes-astray.md). | Give the position to every node that matters. |
+| On a line of several Gbit/s, [a node with too little CPU for the load](fast-line-outruns-a-slow-node.md) may lack a block until the load ends, or until the window has passed it. | Give it four cores, and raise `retain_blocks`. |
 | A follower [gets gaps if its pins refuse over a block a second](mb8-follower-lacks-older-refused-blocks.md), and may for refused blocks below the newest 64 if the chain skips heights. | Pin a member that has no judge. |
+| On a fast chain, a node that is short of CPU has had gaps [after a lost disk](cp4-starved-follower-gives-up-blocks.md), [a pause](cp3-links-time-out-in-own-socket.md) or [hiccups](me3-hiccups-slow-down-catch-up.md). Keeping blocks by time cured that in the simulator, and is untried on real processes. | Give it cores of its own, and raise `retain_seconds`. |
 | [A confirmed block may be forgotten](b11-upgrade-without-directories.md) if most nodes upgrade or roll back with empty directories. | Keep the directories, and put the `genesis` line in the roster. |
 
 ### Wrong answers
@@ -22,7 +24,7 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | If all witnesses lose the files of a disputed height's confirmed block, [nodes say "ready" without it](losers-header-outlasts-lost-copies.md). | Ask for it by hash. |
 | Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
 | [A node that is cut off says "ready" for up to 5 s](b19-ready-outlasts-a-cut.md), without the blocks that are confirmed meanwhile. | Ask for the block, since each 404 is checked afresh. |
-| [A height that you give too low](b24-false-word-frees-a-height.md), to a producer, a signer or a refounding, can get a second block. | Give a higher one if you are unsure. |
+| [A height that you give too low](b24-false-word-frees-a-height.md), to a producer, a signer or a refounding, can get a second block. So can one whose producer loses its disk while its signer has a record from just before that block. | Give a higher one if you are unsure, and never restore a signer's record. |
 | Heights that a sole producer [skips across its restart or a cut](b17-skip-across-a-restart-is-a-gap.md) are a `gap`. | Ask your consensus whether they had blocks. |
 | [A roster that was put is dropped](b12-given-roster-is-dropped.md) after a lost disk. | Put it again, and keep the file up to date. |
 
@@ -42,7 +44,6 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 
 | What you see | What to do |
 |---|---|
-| On a line of several Gbit/s, [a node with too little CPU for the load](fast-line-outruns-a-slow-node.md) may lack a block until the load ends, or until the window has passed it. | Give it four cores, and raise `retain_blocks`. |
 | Behind a single sentry, [8 MiB blocks can be late](lone-sentry-falls-behind.md), mostly if they come more often than every 2 s. | Give a hidden producer more sentries. |
 | A hidden member [gets a block late if all its sentries restart within 1.5 s](restarted-sentry-is-noticed-late.md). | Restart them 2 s apart. |
 | A node whose round trips all take over a second [gets no blocks](no-link-at-a-round-trip-of-a-second.md), and says that it is not ready. | Give it a better line. |
@@ -50,7 +51,7 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | A sparse chain [says `busy` if its hosts name few of the heights that have blocks](x02-unnamed-blocks-compete-for-places.md). | Give every such height as a position. |
 | If over 127 of over 254 producers have a `last_height`, [a handover](x01-changing-producers-stops-the-chain.md) may delay or stop nodes that have no position. | Delete the retired entries first. |
 | [A member that syncs from genesis](u10-sync-from-genesis.md) gets no link from just any member of a large roster. | Take its pins from `Pin::likeliest`. |
-| `catch-up`: [many empty nodes beside few holders](c03-catch-up-from-few-holders.md) may take over 60 s on busy machines, or while the only holder goes on producing. | Restart few empty nodes at a time. |
+| `catch-up`: [many empty nodes beside few holders](c03-catch-up-from-few-holders.md) may take over 60 s [on busy machines](../starved-catch-up.md), or while the only holder goes on producing. | Restart few empty nodes at a time. |
 | `by-hash`: a far block may take over 3 s [if it is large](far-large-block-is-late-by-hash.md), [beside hostile members](c21-false-offers-hide-a-holder.md), or [for a follower that asks for over twelve](o08-follower-denies-a-block.md). So may any block [amid some 500 requests for absent hashes](f04-absent-hashes-delay-a-block.md). | Ask again after a 503, or pin a node that keeps old blocks. |
 | A large block that is put again [may be late at nodes that have just restarted](k11-producer-is-refused-after-a-restart.md). | Nothing: it comes by catch-up. |
 | Relays that are given no position [get blocks late while too few producers are up](e01-relays-stall-without-keepers.md), and stop if most witnesses have none. One of two is too few. | Give them the position or a clock, or widen the horizon. |
@@ -92,7 +93,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each. Findings that are one bug share a file.
 
-## Open (34)
+## Open (35)
 
 | Bug | Found by |
 |---|---|
