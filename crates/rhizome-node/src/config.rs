@@ -145,6 +145,8 @@ pub struct Config {
     pub retain_blocks: usize,
     /// Older blocks are kept too until they are this old, within the bytes of `retain_blocks` + 32 blocks of
     /// the largest size or of 8 MiB. By default 120, or 0 if `retain_blocks` is under 64.
+    ///
+    /// That also ends at 8,192 blocks, or once blocks take as much of the disk as is free. A restart begins the time anew.
     pub retain_seconds: Option<u32>,
     /// How many neighbours must have told a producer their newest height before it signs anything.
     /// By default 3, or half of fewer possible neighbours, under the roster and the pins in force.

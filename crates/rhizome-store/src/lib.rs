@@ -22,6 +22,10 @@
 //! roster, roster.mirror               the last roster that a client gave
 //! ```
 //!
+//! A node runs without `neighbours`, `rates`, `entered` and `bulletins`. It asks other nodes again for what `skips` and
+//! `claims` held, and writes a lost file of `evidence/` again from the log. A producer that has lost `segments` is
+//! outdated, and a witness that has lost both copies of the log counts as one with an empty disk.
+//!
 //! A block's bytes are synced before its record is written, and the record is synced before it
 //! enters the [`Ledger`], which is all that readers see. Every call blocks, and may come from any
 //! thread.
