@@ -53,7 +53,7 @@ With 16 validators, one slot each and 400 followers, one run each:
 | | Followers' median | p90 | p99 | Validators send | Verdict |
 |---|--:|--:|--:|--:|---|
 | As built | 367 | 538 | 637 | 1.75 | |
-| A guest takes every stripe from its member (`prototypes/reserved-links.patch`) | 380 | 495 | 633 | 2.33 | Guests have the block 50 to 90 ms sooner, but their uplinks are the limit. Not taken. |
+| A guest takes every stripe from its member ([the patch](../prototypes/reserved-links.patch), against `873f2935`) | 380 | 495 | 633 | 2.33 | Guests have the block 50 to 90 ms sooner, but their uplinks are the limit. Not taken. |
 | That, and guests are not served last | 389 | 510 | 623 | 2.35 | No gain. |
 | That patch, and followers' loads count for 0.4 | 364 | 509 | 623 | 2.26 | Within the noise. |
 | That patch, and five parents with six guests | 369 | 477 | 592 | 2.33 | Not taken: slots would run out once a sixth of the followers have no open port, against three sevenths now. |

@@ -33,7 +33,7 @@ Each row is one run, in their order. A node is *starved* while its timers are of
 | **Window and a gap of 3 ms** | 0.95 | 1.24 | 1.35 | 0 | 25, 26 | 177 |
 
 We had guessed that pulling was the trouble. Serving mattered more: the uplink puts live blocks first, but on an idle line that holds nothing back, and the cores go to whoever asks.
-The yield added little, and would let a producer stop catch-up by signing headers, so it is left out. [The patch](../prototypes/starved-catch-up.patch) has all three.
+The yield added little, and would let a producer stop catch-up by signing headers, so it is left out. [The patch](../prototypes/starved-catch-up.patch), against `60a21a1a`, has all three.
 
 ## The cost, and what is not known
 

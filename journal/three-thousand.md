@@ -1,6 +1,6 @@
 # 3,000 real nodes at full size
 
-**At `9de79311` the user's own test failed: the p99 was 1,785 ms, and 16 % of deliveries were late.** The simulator had said 770.
+**At `9de79311` the main job failed: the p99 was 1,785 ms, and 16 % of deliveries were late.** The simulator had said 770.
 
 ## The run
 

@@ -67,7 +67,7 @@ A fault on a huge page may also wait while the kernel compacts memory. That happ
 ## A gain that was none
 
 The allowance counts the time for which the packet thread is preempted against its jobs, so the most crowded nodes wake the most workers. We took that time out, by the thread's CPU clock, for up to 40 ms of a turn.
-[The patch](../prototypes/keep-jobs.patch) leaves simulated runs alone, since the simulator never preempts a turn.
+[The patch](../prototypes/keep-jobs.patch), against `595cb53a`, leaves simulated runs alone, since the simulator never preempts a turn.
 
 | | CPU against none | p50, ms |
 |---|---|---|
