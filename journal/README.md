@@ -3,6 +3,7 @@
 One file for each design decision. An entry opens with its conclusion, and then gives the problem, what was tried, what it measured and what we got wrong.
 Figures are those of the code at the time. [The benchmarks](../docs/testing.md#benchmarks) have the current ones, and each module's comments say what the code
 does today. A number such as V8 names one of [the rules](rules.md). Read [spreading](spreading.md) first.
+The developers, testers and readers whom the entries mention were language models. An *outside* one had written none of the code.
 
 An entry is **current** if its decision stands, and **partly superseded** if a later entry has replaced some of it. Its top then says which part.
 It is **history** if it only records how we got here.

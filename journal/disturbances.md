@@ -89,7 +89,7 @@ for `on-time` inside the envelope. That tally also had `lean` judged in 3,146 dr
 | `recovers` | 403000 | Not traced. |
 | `on-time`, inside the envelope | 401280, 401436, 402522, 404699, 404818 | Not traced. Three have a pause. |
 | 12 peers, inside the envelope | 400397 | A node that had just restarted took 5 s over a block, and a new neighbour served it as its thirteenth, as the waiver of rule S2 allows. |
-| 12 peers | 402029 | The producer had 19 after a brownout, as it had before this round. |
+| 12 peers | 402029 | The producer had 19 after a brownout, as it had before these changes. |
 
 Simulated, the target at 3,000 nodes on seeds 1101 to 1103: 736, 719 and 730 from Sydney; **841, 788 and 757** from Sao Paulo; 731, 708 and 708 from Tokyo.
 

@@ -1,6 +1,7 @@
 # The bugs
 
 One file for each bug that was found in `767bc62` or since: how it showed, its cause, the fix, the test and what the fix cost.
+The reviewers, testers and developers who found them were language models.
 
 ## Known issues
 
