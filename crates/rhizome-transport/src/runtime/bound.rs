@@ -95,3 +95,31 @@ impl Transport {
         Ok((bound.start(memory)?, events))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+    use std::time::{Duration, UNIX_EPOCH};
+
+    use super::*;
+    use crate::{Identity, Member, Roster, Schedule};
+
+    /// A node syncs a file between the two steps.
+    #[tokio::test]
+    async fn a_host_that_is_slow_to_start_does_not_make_the_trace_early() {
+        let port = rand::random_range(20_000..30_000);
+        let address = SocketAddr::from(([127, 121, rand::random(), 1], port));
+        let identity = Identity::from_secret([1; 32]);
+        let members = vec![Member::producer(&identity, address, 1500).unwrap()];
+        let roster = Roster::new("slow", 1500, 1 << 20, Schedule::Any, members).unwrap();
+        let config = TransportConfig::new(identity, roster);
+        let bound = Bound::new(&config, Recovered::default()).unwrap();
+        let (memory, _events) = Memory::start(config, bound.remote(), Default::default()).unwrap();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+
+        let unix_us = || UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
+        let before = unix_us();
+        let transport = bound.start(memory).unwrap();
+        assert!((before..=unix_us()).contains(&transport.trace().zero_us));
+    }
+}

@@ -119,6 +119,7 @@ impl<H: Host> Driver<H> {
     ) -> Self {
         let mut network = Network::new(socket.address(), engine.packets.clone());
         network.set_contacts(mesh.config());
+        let clock = engine.traces.start_clock();
         Self {
             mesh,
             host,
@@ -127,7 +128,7 @@ impl<H: Host> Driver<H> {
             engine,
             wire: Wire::new(socket),
             network,
-            clock: Clock::start(),
+            clock,
             arrivals: Arrivals::default(),
             dispatcher: if has_spare_cores() {
                 Dispatcher::with_spare_cores()

@@ -4,6 +4,7 @@
 //! rests on them, so they are never synced, and no other thread waits for them.
 
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{fs, io};
 
@@ -11,6 +12,7 @@ use rhizome_mesh::Height;
 use rhizome_trace::{Recorder, Trace};
 use tracing::{info, warn};
 
+use super::clock::Clock;
 use super::queue::{Closed, Queue};
 
 const FILES_KEPT: usize = 8;
@@ -23,21 +25,26 @@ const SAVE_EVERY: Duration = Duration::from_secs(60);
 pub struct Traces {
     recorder: Recorder,
     /// The time of day at which the mesh's clock showed zero, in microseconds.
-    zero_us: i64,
+    zero_us: OnceLock<i64>,
     directory: Option<PathBuf>,
     /// The heights of late blocks.
     late: Queue<Height>,
 }
 
 impl Traces {
-    /// Call this as the mesh's clock starts. Without a `directory` nothing is saved.
+    /// Without a `directory` nothing is saved.
     pub fn new(recorder: Recorder, directory: Option<PathBuf>) -> Self {
-        let zero_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
-        Self { recorder, zero_us, directory, late: Queue::default() }
+        Self { recorder, zero_us: OnceLock::new(), directory, late: Queue::default() }
+    }
+
+    /// Starts the mesh's clock, and notes the time of day by which several nodes' traces are lined up.
+    pub(super) fn start_clock(&self) -> Clock {
+        self.zero_us.get_or_init(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64);
+        Clock::start()
     }
 
     pub fn current(&self) -> Trace {
-        self.recorder.snapshot(self.zero_us)
+        self.recorder.snapshot(self.zero_us.get().copied().unwrap_or_default())
     }
 
     /// The recorder's contents if they cover the block at `height`, or else the newest file that
