@@ -19,11 +19,12 @@ MOST_HEIGHTS = 20_000
 
 @dataclass(frozen=True)
 class Plan:
-    """Nodes are numbered in this order: members, open followers, attackers, and then one spare address."""
+    """Nodes are numbered in this order: members, followers, attackers, and then one spare address."""
 
     members: int = 10
     producers: int = 1
     followers: int = 0
+    has_pins: bool = False  # The last follower has two pins. The others are open.
     attackers: tuple[str, ...] = ()  # Members without stake.
     strangers: tuple[str, ...] = ()  # Attackers outside the roster, which join as open followers.
     is_hosted: bool = False
@@ -69,13 +70,21 @@ class Fleet:
         attackers = [re.sub(r"(?m)^key = ", "stake = 0\nkey = ", entries[node]) for node in self.hostile[: len(plan.attackers)]]
         roster.write_text("[[member]]".join([head, *entries[: plan.members], *attackers]))
         seeds = [f"{self.bed.host(node)}:7000" for node in (3, 4, 6, *self.hostile[len(plan.attackers) :])]
+        last, sentries = self.honest[-1], [5, plan.members - 1]
+        pins = {last: sentries, **{sentry: [last] for sentry in sentries}} if plan.has_pins else {}
         for node in range(self.spare):
             lines = [f"retain_seconds = {plan.retain_seconds}"]
             if node < plan.members and plan.followers:
                 lines.append(f"open_followers = {2 * (node in (3, 4, 6))}")
+            if node in pins:
+                lines += map(self.pin, pins[node])
             elif node >= plan.members and node not in self.hostile[: len(plan.attackers)]:
                 lines.append(f"bootstrap = {[seed for seed in seeds if seed != f'{self.bed.host(node)}:7000']}")
             self.bed.config(node).write_text(self.bed.config(node).read_text() + "\n".join(lines) + "\n")
+
+    def pin(self, node: int) -> str:
+        key, address = self.bed.config(node).with_name("node.key"), f"{self.bed.host(node)}:7000"
+        return subprocess.check_output([self.binary, "keygen", "--existing", key, "--pin", "--address", address], text=True)
 
     def owner(self, height: int) -> int:
         return (height - 1) % self.plan.producers

@@ -23,10 +23,12 @@ from voyage_host import Host, Row
 
 EARLY = Plan(
     producers=3,
+    followers=2,
+    has_pins=True,
     sizes=(60_000, 1 << 20, 2 << 20),
     interval=0.5,
     overlap=3,
-    lags=(3, 3, 3, 0, 6, 12, 15, 17, 19, 30),
+    lags=(3, 3, 3, 0, 6, 12, 15, 17, 19, 30, 17, 19),
     faults=("narrow", "narrow", "narrow", "pause", "pause", "kill", "cut", "deafen"),
 )
 HURRIED = Plan(
