@@ -99,6 +99,10 @@ Counting them as holders was the other option. Emptied nodes would then keep eac
 
 The lead was seed 0 of the fast chains at `232677db`, in which a node pruned four young blocks at the moment when a cut left it one neighbour, whose judge had been silent. That this was its cause is inferred: later changes reshuffled the seed before it was traced.
 
+**The bit came too late once.** In seed 7 at `4050a0dd`, a restored node had the newest 224 headers, and its backlist said so. Then it fetched the header of height 1, and its next inventory no longer had the bit.
+Its neighbour put the new bit beside the old page, and pruned 467 young blocks. Two more nodes followed (simulated). The page now carries the bit itself, in where its range begins, which costs no byte.
+Forgetting the page when the bit falls would have needed no change of the wire, but fails if an inventory is lost or overtaken.
+
 ## At the full rate
 
 On `232677db` with default settings, five real producers of six nodes put 160 blocks a second for 19 s, on ten shared cores, and the sixth node was paused for 10 s. All 3,045 blocks got a 201 and reached every node (one run).

@@ -38,6 +38,8 @@ struct Pages {
     ranges: VecDeque<RangeInclusive<Height>>,
     /// The heights whose headers have not been asked for since their page came.
     to_ask: BTreeSet<Height>,
+    /// Whether the neighbour was filling when it sent the lowest of the heights. Its inventory may be newer than they.
+    was_filling: bool,
 }
 
 #[derive(Default)]
@@ -74,9 +76,9 @@ impl Backlists {
 
     /// Takes in a neighbour's page. The headers that the node `lacks` will be asked for.
     pub fn handle_page(&mut self, slot: Slot, page: Backlist, lacks: impl Fn(Height) -> bool) {
-        let (Some(pages), Backlist { range, heights }) = (self.heard.get_mut(slot), page) else {
-            return;
-        };
+        let Some(pages) = self.heard.get_mut(slot) else { return };
+        pages.was_filling = page.is_filling().unwrap_or(pages.was_filling);
+        let Backlist { range, heights } = page;
         pages.to_ask.extract_if(range.clone(), |_| true).for_each(drop);
         pages
             .to_ask
@@ -109,6 +111,11 @@ impl Backlists {
         pages.is_some_and(|pages| pages.ranges.iter().any(|range| range.contains(&height)))
     }
 
+    /// Whether a neighbour had open heights below those that its pages list.
+    pub fn was_filling(&self, slot: Slot) -> bool {
+        self.heard.get(slot).is_some_and(|pages| pages.was_filling)
+    }
+
     /// Whether any neighbour's pages list a block that it does not hold.
     pub fn is_lacked(&self, height: Height) -> bool {
         self.heard.values().any(|pages| find(&pages.heights, height) == Some(false))
@@ -118,13 +125,14 @@ impl Backlists {
     pub fn send<I: Iterator<Item = (Height, bool)>>(
         &mut self,
         now: Time,
-        heights_from: impl FnOnce(Height) -> I,
+        (heights_from, is_filling): (impl FnOnce(Height) -> I, bool),
         links: &mut Links<'_>,
     ) {
         if now < self.send_at {
             return;
         }
-        let page = Backlist::fitting(self.next, heights_from(self.next));
+        let first = self.next.max(Backlist::first_height(is_filling));
+        let page = Backlist::fitting(first, heights_from(first));
         (self.next, self.send_at) = match *page.range.end() {
             Height::MAX => (Height::ZERO, now + BETWEEN_ROUNDS),
             last => (last.plus(1), now + REPEAT_EVERY),

@@ -363,7 +363,7 @@ impl<B: Backend> Mesh<B> {
         let mut links = self.multicast.links();
         if (Inventory { heights: table.heights(), ..Inventory::default() }).is_full() {
             let heights_from = |first| table.heights_from(first);
-            inventories.backlists().send(now, heights_from, &mut links);
+            inventories.backlists().send(now, (heights_from, table.is_filling()), &mut links);
         }
         // The newest headers come first, and show how many older ones the window has room for.
         if inventories.synced(now).is_err() {

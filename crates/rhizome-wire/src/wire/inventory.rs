@@ -69,6 +69,16 @@ pub struct Backlist {
 }
 
 impl Backlist {
+    /// Where a round of pages begins. No block has the height 0, so that can tell what [`Inventory::is_filling`] does.
+    pub fn first_height(is_filling: bool) -> Height {
+        Height(is_filling.into())
+    }
+
+    /// Whether the sender was filling, if this page begins a round.
+    pub fn is_filling(&self) -> Option<bool> {
+        [false, true].into_iter().find(|&flag| *self.range.start() == Self::first_height(flag))
+    }
+
     /// As many of the heights from `first` on as fit one frame. They are given lowest first.
     pub fn fitting(first: Height, all: impl Iterator<Item = (Height, bool)>) -> Backlist {
         let mut heights: Vec<_> = all.take(MAX_HEIGHTS + 1).collect();
