@@ -54,7 +54,7 @@ A block of 8 MiB has about 205 source generations.
 | P1 | A producer signs only a height above all that it has signed, only while synced (K2), and after a start only once a quorum of its witnesses have shown its highest header. It syncs the block to its disk before it sends any. A `PUT` succeeds once a quorum of witnesses have synced the block too, which is over two thirds of their weight, and at least 2 nodes. It says `unconfirmed` after 10 s. Among three nodes it settles for one, after 1.5 s, if the other is gone. | one block a height; [witnesses](../docs/guarantees.md#confirmed-blocks); [receipts] |
 | P2 | A block is signed 20 ms before the uplink should be free of the last, going by its pace (P5) and parity, and only while over a third of the neighbours, or of their stake, keep up: they lack at most 32 generations, or what they took in the last tree delay. One that has sent no feedback on the block for 700 ms + `rtt` counts as keeping up. A block of which 2 neighbours had 15/16 by its deadline no longer counts once it is 1.8 s old. | `stable`; [producer-window], [overload] |
 | P3 | A publish is refused as `busy` if the waiting blocks and the rest of the one being sent need over 1.2 s, if one has waited that long, if P2 has kept the uplink idle that long, or the last block waited that long, and at the neighbours' rate P2 would hold the next as long, if 16 are in hand, or if no neighbour has been heard for 700 ms and over 1 MiB has been signed since. So is one that would push an own block out of the window that a neighbour still lacks, for 1.5 s, or for 10 s if all do. So is one that would push out an unconfirmed block of its own, or one that came while it was out of touch. It asks for those receipts every 100 ms, until so many nodes have a rival, decline the block, or have answered only for later ones for 60 s, that all the rest could not confirm it. An accepted block waits longer if the rate falls or P2 holds it. | `stable`; [unconfirmed blocks](unconfirmed-blocks.md) |
-| P4 | Parity fills a budget of 1.35 blocks. Among `n` members at loss `p ≤ 0.2`, its share is `1.35 / ((1.11 + 0.6 / √n)(1 + √(p / 32))) − 1`, and at least 4 %. The first 3 generations earn none, nor do 6.5 more for each second between blocks, up to 2 s. A backlog of over 1.2 s gets none. | `lean`; [redundancy], [rotation] |
+| P4 | Parity fills a budget of 1.35 blocks. Among `n` members at loss `p ≤ 0.2`, its share is `1.35 / ((1.11 + 0.6 / √n)(1 + √(p / 32))) − 1`, and at least 4 %. The first 3 generations earn none, nor do 6.5 more for each second between blocks, up to 2 s. A backlog of over 1.2 s gets none, unless the relays are crowded. | `lean`; [redundancy], [rotation] |
 | P5 | The header gives the *pace*: a generation's time on the uplink × 1.08 / (1 − loss). Manifests are made 100 generations ahead of it, and sent ahead to the first hops. The first 8 share a signature, and then each 32. Parity that is awaited goes by 8. | [manifests], [segments](segments.md) |
 | P6 | The producer sends each generation once, to its first hop. Other requests queue behind by 100 if nobody has been sent the generation, and else by 200 + 300 for each reliable holder. An unreliable asker adds up to 900. *Reliability* is `60 / (60 + penalty)`, and 0 for a failing first hop. While a first hop relays (P7), the other neighbours are told rank 1 of each of its generations, until that is stuck, has got on as long ago, or has had a second copy. Not so in their tail, or after the deadline. | withholders; [trust], [small-rules], [blame] |
 | P7 | A first hop is *failing* while it is out (R3), or while 2 more of its generations are stuck than have got on and it is not the only neighbour. One is *stuck* if no other neighbour has it after the median `rtt` + its own + the longer of 80 ms and twice the *usual wait*, or, among 100 members or more, when a second copy goes. It is *passed on* if another neighbour has it before any second copy, and lacks over an eighth of the block. A first hop *relays* if it has passed some on and skipped at most 1; then only 4 usual waits count. The usual wait is the mean time to get on, less `rtt`, at the median first hop that has passed some on. A claim to a generation that was never sent counts for nothing. | [reserve], [weak-evidence], [blame] |

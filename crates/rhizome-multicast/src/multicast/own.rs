@@ -12,7 +12,7 @@ use super::Multicast;
 use crate::backend::Backend;
 use crate::job::BlockId;
 use crate::plan;
-use crate::transfer::{InFlight, Transfer};
+use crate::transfer::{InFlight, Transfer, crowding_for};
 
 impl<B: Backend> Multicast<B> {
     /// Drafts the header for a block of `len` bytes, unless that is too large. It may have `begun` as a stream at this
@@ -122,6 +122,11 @@ impl<B: Backend> Multicast<B> {
         let (own, rate) =
             ((&self.config.identity, &self.transfers), self.around.congestion.uplink_rate());
         self.materials.commit_ahead(now, own, is_rushed, rate, &mut self.out.tasks)
+    }
+
+    /// Whether the relays are so short of CPU that the block after one of this geometry would wait for its end.
+    pub fn is_crowded(&self, geometry: Geometry) -> bool {
+        crowding_for(geometry.sources(), &self.around.trees) > 0.0
     }
 
     /// Where the neighbours stand with each own block that `counts`.

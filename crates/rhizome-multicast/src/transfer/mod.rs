@@ -52,6 +52,7 @@ use self::peer_set::PeerSet;
 use self::seeding::Seeding;
 pub use self::spread::InFlight;
 use self::spread::Spread;
+pub(crate) use self::spread::crowding_for;
 pub(crate) use self::upload::Link;
 use self::upload::{Run, STANDSTILL, Upload};
 use self::view::{DEADLINE, View};

@@ -15,7 +15,7 @@ use crate::backend::Backend;
 use crate::neighbours::SILENT_AFTER;
 use crate::slot::{PerSlot, Slot, median};
 use crate::time::{ON_TIME, in_ms};
-use crate::trees::USUAL_TREE_DELAY_MS;
+use crate::trees::{Trees, USUAL_TREE_DELAY_MS};
 
 /// The longest that slow neighbours hold up the next block of others that are on time. It is a little under
 /// the envelope's 2 s between blocks.
@@ -153,8 +153,13 @@ impl Spread {
 /// What [`InFlight::crowding`] is for a block. Where relays wait for their cores, what the neighbours lack is queued
 /// and not on its way, and a block that followed would only make both late. Small blocks need the pipeline even so.
 fn crowding<B: Backend>(view: &View<'_, B>) -> f32 {
-    let lag_ms = median(view.trees.socket_lags().map(f32::from)).unwrap_or(0.0);
-    let is_large = view.block.sources() > 2 * STRIPES;
+    crowding_for(view.block.sources(), view.trees)
+}
+
+/// The same for a block of so many source generations.
+pub(crate) fn crowding_for(sources: usize, trees: &Trees) -> f32 {
+    let lag_ms = median(trees.socket_lags().map(f32::from)).unwrap_or(0.0);
+    let is_large = sources > 2 * STRIPES;
     if is_large { (lag_ms - UNCROWDED_MS).clamp(0.0, MOST_CROWDING) } else { 0.0 }
 }
 

@@ -332,8 +332,8 @@ impl<B: Backend> Assembly<B> {
         if self.lacking() == 0 { Duration::ZERO } else { now - self.progress_at }
     }
 
-    /// How long the node has waited for a core since this attempt began. The block's clock stands
-    /// still meanwhile, as with Lifeguard's local health (Dadgar et al., 2018): a node that took its
+    /// How long the node has waited for a core since this attempt began, or the block was sent again. The block's
+    /// clock stands still meanwhile, as with Lifeguard's local health (Dadgar et al., 2018): a node that took its
     /// own slowness for its peers' would ask twice, and be slower still.
     pub fn starved_for(&self) -> Duration {
         self.starved_for
@@ -349,10 +349,16 @@ impl<B: Backend> Assembly<B> {
         self.born.map(|born| now - (born + self.starved_for)).filter(|&age| age < LIVE_FOR)
     }
 
-    /// Whether a header that has an age makes it live. That works twice, for a block that its producer sends
-    /// again, and no more, or a neighbour could keep it live for ever.
-    pub fn may_go_live(&self, now: Time) -> bool {
-        self.stage == Stage::Gathering && !self.is_live(now) && !self.is_reborn
+    /// Whether a header that dates the block to `born` makes it live. That works twice, for a block that its producer
+    /// sends again, and no more, or a neighbour could keep it live for ever.
+    ///
+    /// A producer may be back before the block's first life has ended, with too little of it left. The header then
+    /// comes after the last that had an [age](Self::announced_age), and hardly any generations have come of late.
+    /// Ranks do not show that, since peers go on exchanging what they have of incomplete ones.
+    pub fn may_go_live(&self, now: Time, born: Time) -> bool {
+        let is_sent_again = self.born.is_some_and(|first| born - first >= LIVE_FOR / 2)
+            && now - self.completed_since(STRIPES) >= LIVE_FOR / 4;
+        self.stage == Stage::Gathering && (!self.is_live(now) || is_sent_again) && !self.is_reborn
     }
 
     pub fn is_live(&self, now: Time) -> bool {
@@ -448,6 +454,10 @@ impl<B: Backend> Assembly<B> {
     /// Makes the block live, from this time of publication.
     pub fn set_born(&mut self, now: Time, born: Time) {
         self.is_reborn = self.born.is_some();
+        if self.is_reborn {
+            // The waits of the first life would hold the new clock at zero, and put off every timeout by twice as much.
+            self.starved_for = Duration::ZERO;
+        }
         (self.born, self.progress_at) = (Some(born), now);
         if self.stage == Stage::Saving {
             self.stage = Stage::Gathering;
@@ -709,6 +719,26 @@ mod tests {
         assert_eq!(block.stalled_for(at(60_000)), Duration::ZERO);
         let _ = block.take_back(at(60_000), 0, ticket);
         assert_eq!(block.stalled_for(at(65_000)), Duration::from_secs(5));
+    }
+
+    #[test]
+    fn a_live_block_that_stands_still_is_reborn_once_by_a_much_later_header() {
+        let mut block = assembly();
+        block.set_born(at(0), at(0));
+        assert!(!block.may_go_live(at(3400), at(1900)) && block.may_go_live(at(3400), at(3300)));
+        block.completions = vec![at(3000); STRIPES];
+        assert!(!block.may_go_live(at(3400), at(3300)), "it is still coming");
+        block.set_born(at(3400), at(3300));
+        assert!(block.is_live(at(7000)) && !block.may_go_live(at(9000), at(9000)));
+    }
+
+    #[test]
+    fn the_clock_of_a_reborn_block_starts_anew() {
+        let mut block = assembly();
+        block.set_born(at(0), at(0));
+        block.record_stall(Duration::from_millis(400));
+        block.set_born(at(5000), at(5000));
+        assert_eq!(block.age(at(5100)), Some(Duration::from_millis(100)));
     }
 
     #[test]
