@@ -70,7 +70,7 @@ struct Progress {
     /// When its last feedback came, and [`InFlight::taken`] as of then.
     heard_at: Time,
     taken: f32,
-    /// It had all but the [`LAST_PART`] of the block by the [`DEADLINE`].
+    /// It had all but the [`LAST_PART`] of the block by the [`DEADLINE`], or all of it [`ON_TIME`].
     is_on_time: bool,
 }
 
@@ -97,8 +97,10 @@ impl Spread {
         // The feedback shows where the neighbour stood when it was sent.
         let rtt = view.neighbours.get(slot).map(|neighbour| neighbour.link.rtt);
         let sent_at = view.now - (rtt.unwrap_or_default() / 2).min(ON_TIME - DEADLINE);
-        let is_in_time = view.block.born().is_some_and(|born| sent_at < born + DEADLINE);
-        let has_nearly_all = (view.block.sources() - complete) * LAST_PART <= view.block.sources();
+        let lacking = view.block.sources() - complete;
+        let allowed = if lacking == 0 { ON_TIME } else { DEADLINE };
+        let is_in_time = view.block.born().is_some_and(|born| sent_at < born + allowed);
+        let has_nearly_all = lacking * LAST_PART <= view.block.sources();
         let is_on_time = old.is_on_time || (is_in_time && has_nearly_all);
         self.0[slot] = Progress { complete, heard_at: view.now, taken, is_on_time };
     }
@@ -237,8 +239,19 @@ mod tests {
             };
             observe(age_ms, complete, Spread::has_had_its_turn)
         };
-        assert!(has_left(1800, 2, 1200));
-        assert!(!has_left(1700, 2, 1200) && !has_left(1800, 1, 1200) && !has_left(1800, 2, 1300));
+        assert!(has_left(1800, 2, 1200) && has_left(1800, 2, 1500));
+        assert!(!has_left(1700, 2, 1200) && !has_left(1800, 1, 1200) && !has_left(1800, 2, 1600));
+    }
+
+    #[test]
+    fn a_neighbour_that_lacks_the_last_part_is_on_time_only_by_the_deadline() {
+        let has_left = |done_ms| {
+            let complete = |slot, ms| {
+                Some(if slot < 2 && ms >= done_ms { GENERATIONS - 1 } else { slowly(ms) })
+            };
+            observe(1800, complete, Spread::has_had_its_turn)
+        };
+        assert_eq!([1200, 1300].map(has_left), [true, false]);
     }
 
     fn slowly(ms: u64) -> usize {
