@@ -53,6 +53,7 @@ impl<B: Backend> Transfer<B> {
         let is_last_hope = has_met_fault || now - holder.joined_at > LAST_HOPE_AFTER;
         self.needs_others(now)
             && !self.tries_older_links(now, holder, around)
+            && (has_met_fault || !self.tries_free_places(now, around))
             && (self.is_new() || self.is_pressing || (is_last_hope && !self.is_trying_others(now)))
     }
 
@@ -69,6 +70,17 @@ impl<B: Backend> Transfer<B> {
             && holder.joined_at > seen_at
             && self.assembly.stalled_for(now) <= STEP
             && around.neighbours.sources().any(|(_, other)| other.joined_at <= seen_at)
+    }
+
+    /// Whether a node that has long been linked has yet to give the holders with room their [`STEP`]. It was not away, so
+    /// it has missed the block only because nobody passed that on, as with one that was signed too early.
+    fn tries_free_places(&self, now: Time, around: &Neighbourhood) -> bool {
+        !self.is_pressing
+            && self.assembly.stalled_for(now) <= STEP
+            && around
+                .neighbours
+                .sources()
+                .any(|(_, other)| now - other.joined_at > FAULT_COUNTS_FOR)
     }
 
     fn needs_others(&self, now: Time) -> bool {
@@ -210,6 +222,17 @@ mod tests {
             |ms| transfer.is_recovering(after(ms), later.neighbours.get(0).unwrap(), &around);
         assert!(is_recovering(&transfer, after(100), &around));
         assert_eq!([100, 1100].map(asks), [false, true]);
+    }
+
+    #[test]
+    fn a_node_that_missed_a_block_without_being_away_first_asks_the_holders_with_room() {
+        let asks = |opened_ms: u64, ms| {
+            let id = BlockId { height: Height(1), attempt: 1 };
+            let block = Assembly::new(at(opened_ms), id, header(1, 100_000), PRODUCER);
+            is_recovering(&Transfer::new(block), at(opened_ms + ms), &neighbourhood(ME, &[10; 3]))
+        };
+        assert!(asks(10_000, 100), "it may have been away until its links began");
+        assert_eq!([asks(70_000, 100), asks(70_000, 1100)], [false, true]);
     }
 
     #[test]
