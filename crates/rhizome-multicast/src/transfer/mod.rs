@@ -787,7 +787,8 @@ impl<B: Backend> Transfer<B> {
             let period = view.feedback_period().mul_f32(rng.random_range(0.75..1.25));
             let goes_on = block.lacking() > 0 || needs_header;
             self.download.feedback().record_sent(now, slot, goes_on.then_some(period));
-            if neighbour.link.inward.is_sender_behind || around.congestion.is_behind(now) {
+            let is_lagging = around.congestion.is_behind(now) && !view.is_idle_though_slow();
+            if neighbour.link.inward.is_sender_behind || is_lagging {
                 self.download.feedback().put_off(now, slot, neighbour.link.rtt);
             }
         }

@@ -37,6 +37,8 @@ const OUT_AFTER_PERIODS: f32 = 3.5;
 /// A neighbour on a busy machine may not run for this long, and for so many times the socket lag that it advertises.
 const USUAL_STALL: Duration = Duration::from_millis(80);
 const LAGS_IN_A_STALL: f32 = 4.0;
+/// A node that is no further behind its socket than this has nothing left to read.
+const EMPTY_SOCKET_LAG: Duration = Duration::from_millis(2);
 /// The most that a shortage of CPU adds to a timeout. Without a bound, the timeouts of a node that waits
 /// for a core over half of the time would recede faster than the clock runs.
 const MAX_STARVED_DELAY: Duration = Duration::from_secs(3);
@@ -137,10 +139,10 @@ impl<'a, B: Backend> View<'a, B> {
     /// however slowly it comes, and one that stands still costs ever fewer.
     ///
     /// Only the tail cannot wait for news: while a peer has the whole block and the deadline can be met,
-    /// each frame is another try at the last few generations.
+    /// each frame is another try at the last few generations. Nor can [an idle slow node](Self::is_idle_though_slow).
     pub fn feedback_period(&self) -> Duration {
         let is_at_hand = || self.peers.peers().iter().any(|slot| self.peers.has_enough(slot));
-        if self.is_in_tail() && is_at_hand() {
+        if (self.is_in_tail() || self.is_idle_though_slow()) && is_at_hand() {
             return ms(self.tuning.feedback_ms);
         }
         let since = self.block.completed_since(self.block.sources().div_ceil(NEWS_SHARE));
@@ -194,6 +196,15 @@ impl<'a, B: Backend> View<'a, B> {
     /// Whether the block is live and can still be on time.
     pub fn is_before_deadline(&self) -> bool {
         self.age().is_some_and(|age| age < DEADLINE)
+    }
+
+    /// Whether a slow node has read its socket empty, and still lacks part of a block that can be on time. The socket has
+    /// probably overflowed, and senders learn of that only from feedback.
+    pub fn is_idle_though_slow(&self) -> bool {
+        self.is_slow
+            && self.is_before_deadline()
+            && self.block.lacking() > 0
+            && self.socket_lag < EMPTY_SOCKET_LAG
     }
 
     /// Whether this node lacks only the block's [`TAIL`], and can still be on time.

@@ -19,6 +19,7 @@ use crate::backend::Backend;
 use crate::neighbours::{Neighbour, SILENT_AFTER};
 use crate::slot::SlotSet;
 use crate::time::{LIVE_FOR, ms};
+use crate::transfer::stretch::LAST_ROUND;
 use crate::transfer::view::{SHORT, TAIL, View};
 use crate::trees::Size;
 
@@ -136,14 +137,14 @@ impl<B: Backend> Lateness<'_, B> {
     /// or three quarters at any pace. That one is allowed just the time that its pieces may have spent in
     /// this node's socket, or a slow node would wait for seconds for a withholder or a still slower parent.
     /// One that [is out](View::is_out) is not slow but gone, and is allowed nothing for that.
-    /// Nor does a node that is far slower than its fellows wait for the tail from one that has the block.
+    /// Nor does a node that is far slower than its fellows wait for the [`LAST_ROUND`] from one that has the block.
     fn slowdown(&self) -> Duration {
         let &Lateness { view, sender, request, .. } = self;
         if view.is_out(request.sender) {
             return view.wander;
         }
-        let is_tail = view.is_live() && view.block.lacking() <= TAIL;
-        if view.is_slow && is_tail && view.peers.has_enough(request.sender) {
+        let is_ending = view.is_live() && view.block.lacking() <= LAST_ROUND;
+        if view.is_slow && is_ending && view.peers.has_enough(request.sender) {
             return view.slowdown().min(view.wander + view.socket_lag);
         }
         let is_prompt = view.now - view.block.opened_at() < LIVE_FOR / 2;
