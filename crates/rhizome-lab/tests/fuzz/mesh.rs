@@ -4,12 +4,16 @@
 use std::time::Duration;
 
 use bytes::Buf;
+use rhizome_codec::Format;
 use rhizome_lab::hostile::LabBackend;
 use rhizome_mesh::Size;
 use rhizome_mesh::wire::{
-    Advert, Advertised, Bundle, Canvass, Feedback, Frame, Inventory, RankReport, Tallies, Tally,
+    Advert, Advertised, AgedReport, Bundle, Canvass, Feedback, Frame, Inventory, Lane, PieceHead,
+    RankReport, ReportList, ReportRequest, Tallies, Tally,
 };
-use rhizome_mesh::{BlockHash, Header, Height, Manifest, MemberAddress, PeerId, Pin};
+use rhizome_mesh::{
+    BlockHash, DeliveryTimes, Header, Height, Manifest, MemberAddress, MemberReport, PeerId, Pin,
+};
 
 use crate::frames::{self, Part};
 use crate::world::{HONEST, IDENTITIES, ROSTER, World, draft, roster_of};
@@ -23,7 +27,13 @@ const LEAST_WITH_SPARES: usize = 4 * 35_264;
 /// Whatever the script does, the world's assertions hold, and once the hostile nodes are gone each
 /// honest node gets the blocks that the other has.
 pub fn check<B: LabBackend>(input: &[u8]) {
-    let mut script = Script { world: World::<B>::new(RETAIN_BLOCKS), input, which: 0, node: 0 };
+    let mut script = Script {
+        world: World::<B>::new(RETAIN_BLOCKS),
+        input,
+        which: 0,
+        node: 0,
+        format: Format::Dense,
+    };
     for _ in 0..MAX_STEPS {
         if !script.input.is_empty() {
             script.step();
@@ -63,6 +73,8 @@ struct Script<'a, B: LabBackend> {
     /// The hostile node and the honest one that the present step concerns.
     which: usize,
     node: usize,
+    /// The format of hostile producers' blocks. With the compact one, all pieces get short heads.
+    format: Format,
 }
 
 impl<B: LabBackend> Script<'_, B> {
@@ -84,6 +96,7 @@ impl<B: LabBackend> Script<'_, B> {
                 let size = self.size();
                 self.world.publish(node, 1 + u64::from(argument % 32), size);
             }
+            5 if argument >= 0xfc => self.format = Format::ALL[index % Format::ALL.len()],
             5 => match argument % 4 {
                 0 => self.world.restart(node, flag),
                 1 => self.world.hostile[self.which] = self.world.start_hostile(self.which),
@@ -102,6 +115,9 @@ impl<B: LabBackend> Script<'_, B> {
                 let frame = match argument {
                     0xe0.. => self.tallies(),
                     0xc0.. => self.canvass(argument & 1 == 0),
+                    0xb0.. => self.reports(),
+                    0xa8.. => self.report_list(),
+                    0xa0.. => self.report_request(),
                     _ if argument & 1 == 0 => self.inventory(),
                     _ => Frame::HeaderRequest(self.heights()),
                 };
@@ -131,8 +147,9 @@ impl<B: LabBackend> Script<'_, B> {
         let size = self.size() + if with_parity { LEAST_WITH_SPARES } else { 0 };
         let (honest, bytes) = draft::<B>(producer, height, size);
         let spares = if with_parity { honest.geometry.max_parity() } else { 0 };
+        let geometry = honest.geometry.with_parity(spares).expect("no more than the most");
         let header = Header {
-            geometry: honest.geometry.with_parity(spares).expect("no more than the most"),
+            geometry: geometry.in_format(self.format),
             previous: Height(self.height().min(honest.previous.0)),
             pace: Duration::from_micros(u64::from(u32::MAX) >> (bits & 0x3f)),
             hash: if bits & 0x80 == 0 { honest.hash } else { [0; 32].into() },
@@ -184,6 +201,11 @@ impl<B: LabBackend> Script<'_, B> {
         let pieces = part.piece_frames::<B>(&link_key.unwrap_or_default(), count, tricks.into());
         let width = header.fields().geometry.width();
         for (left, mut frame) in pieces.into_iter().enumerate().rev() {
+            if let (Format::Compact, Ok(Frame::Piece(head, body))) =
+                (self.format, Frame::parse(&frame))
+            {
+                frame = Frame::Piece(PieceHead { is_short: true, ..head }, body).to_vec();
+            }
             if tricks & 8 != 0 {
                 B::forge(&mut frame, &producer.trapdoor_seed(), width);
             }
@@ -248,6 +270,54 @@ impl<B: LabBackend> Script<'_, B> {
             position: (held & 2 == 0).then_some(Height(u64::from(held) >> 2)),
             heights: heights.collect(),
         })
+    }
+
+    /// A report of any member, which holds only if that is the hostile one or the one that never runs.
+    fn reports(&mut self) -> Frame<'static> {
+        let member = usize::from(self.byte()) % IDENTITIES.len();
+        let signer = &IDENTITIES[if member < HONEST { HONEST + self.which } else { member }];
+        let port = |byte| ([127, 0, 0, 1], 1 + u16::from(byte % 8)).into();
+        let report = MemberReport {
+            key: IDENTITIES[member].key(),
+            serial: self.height(),
+            formats: self.word().into(),
+            protocols: self.byte()..=self.byte(),
+            roster: [self.byte(); 8],
+            roster_number: self.height(),
+            height: Height(self.height()),
+            deliveries: DeliveryTimes {
+                blocks: self.byte(),
+                late: self.byte(),
+                p50_ms: self.number(),
+                max_ms: self.number(),
+            },
+            release: "0.6.0".into(),
+            advertised: (0..self.byte() % 3).map(|_| port(self.byte())).collect(),
+        };
+        let report = report.sign::<B>(signer, &ROSTER.network_id()).expect("a plain release");
+        Frame::Reports(vec![AgedReport { age_ms: self.number(), report }])
+    }
+
+    fn report_list(&mut self) -> Frame<'static> {
+        let (lane, after) = (Lane::ALL[usize::from(self.byte() & 1)], self.number());
+        let entries = (0..self.byte() % 8).map(|_| (self.key_prefix(), self.height())).collect();
+        Frame::ReportList(ReportList { lane, after, through: self.number(), entries })
+    }
+
+    fn report_request(&mut self) -> Frame<'static> {
+        let wanted = (0..self.byte() % 5).map(|_| self.key_prefix()).collect();
+        Frame::ReportRequest(ReportRequest { after: [(); 2].map(|()| Some(self.number())), wanted })
+    }
+
+    /// That of a member, or one that no member has.
+    fn key_prefix(&mut self) -> [u8; 8] {
+        let member = IDENTITIES.get(usize::from(self.byte() % 8));
+        member.and_then(|member| member.key().0.first_chunk().copied()).unwrap_or_default()
+    }
+
+    /// Mostly a small one, and sometimes one of the largest.
+    fn number(&mut self) -> u32 {
+        i32::from(self.byte().cast_signed()).cast_unsigned()
     }
 
     /// Makes the honest node the hostile one's sentry, since it passes on no canvass of a public member.

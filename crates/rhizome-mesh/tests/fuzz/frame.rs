@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curve25519_dalek::ristretto::CompressedRistretto;
-use rhizome_codec::Geometry;
+use rhizome_codec::{Format, Geometry};
 use rhizome_mesh::backend::Shape;
-use rhizome_mesh::wire::{AgedReport, Frame, frames_in};
+use rhizome_mesh::wire::{AgedReport, Frame, Mark, frames_in};
 use rhizome_mesh::{
     Backend, Header, Height, Identity, Manifest, Ristretto, SignedHeader, SignedReport,
 };
@@ -36,9 +36,17 @@ fn check_frame(input: &[u8]) {
             assert_eq!(again.digest(), header.digest(), "a header has one encoding");
         }
         Frame::Manifest { generation, manifest, .. } => {
-            let header = any_header();
-            check_manifest(&without_groups(&header), generation.into(), manifest);
-            check_manifest(&header, generation.into(), manifest);
+            let [dense, compact] = [Format::Dense, Format::Compact].map(any_header);
+            for header in [without_groups(&dense), dense, compact] {
+                check_manifest(&header, generation.into(), manifest);
+            }
+        }
+        Frame::Piece(head, body) if head.is_short => {
+            let newest = Height(body.first_chunk().copied().map_or(0, u64::from_be_bytes));
+            let mark = Mark::of(head.height);
+            assert!(head.may_be_at(mark.near(newest)));
+            let later = mark.first_from(newest);
+            assert!(later.is_none_or(|height| height >= newest && head.may_be_at(height)));
         }
         Frame::Reports(reports) => {
             for AgedReport { report, .. } in reports {
@@ -67,8 +75,7 @@ fn check_manifest(header: &SignedHeader, generation: usize, bytes: &[u8]) {
     let (points, rest) = manifest.commitments().as_chunks();
     let is_point = |bytes: &[u8; 32]| CompressedRistretto(*bytes).decompress().is_some();
     let sound = rest.is_empty() && (1..=32).contains(&points.len()) && points.iter().all(is_point);
-    let shape =
-        Shape { format: rhizome_codec::Format::Dense, pieces: points.len(), width: 1, bytes: 1 };
+    let shape = Shape { format: Format::Dense, pieces: points.len(), width: 1, bytes: 1 };
     assert_eq!(Ristretto::commitments(manifest.commitments(), shape).is_some(), sound);
 }
 
@@ -79,14 +86,14 @@ fn without_groups(header: &SignedHeader) -> SignedHeader {
     SignedHeader::parse(&bytes).expect("the flag may be clear")
 }
 
-fn any_header() -> SignedHeader {
+fn any_header(format: Format) -> SignedHeader {
     let identity = Identity::from_secret([1; 32]);
     let header = Header {
         network: [0; 32],
         producer: identity.key(),
         height: Height(1),
         previous: Height::ZERO,
-        geometry: Geometry::new(1, 1).expect("the smallest block"),
+        geometry: Geometry::new(1, 1).expect("the smallest block").in_format(format),
         pace: Duration::ZERO,
         generators: [0; 32],
         hash: [0; 32].into(),
