@@ -14,3 +14,6 @@
 
 **Still open.** A chain that changes its key at a leap waits until the roster lowers the old key's `last_height`, or the old key signs a block near it. `a_chain_goes_on_that_changes_its_key_at_a_leap` there is expected to fail.
 Nodes see just what they see in CO2: the old key falls silent, and a far successor signs. Only the old producer, a host or the operator can tell the two apart.
+
+The wide history of seed 222,555 comes to the same state by three rosters. The second disowns blocks 2 to 87 and gives those heights to a new key, which never signs. The third ends that key's term at 87, and hands 88 to another.
+Disowned blocks bring no term near, so nobody takes block 88. If the third roster ends the silent key's term at 2, the same history confirms it. Both runs are simulated, on 4050a0dd.
