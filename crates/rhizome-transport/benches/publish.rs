@@ -1,6 +1,6 @@
 //! Times [`Transport::publish`] among four transports on loopback, for blocks of several sizes.
 //!
-//! `cargo bench -p rhizome-transport`
+//! `cargo bench -p rhizome-transport [-- BYTES...]`
 
 use std::collections::VecDeque;
 use std::error::Error;
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rhizome_transport::{
-    BlockHash, Event, Events, Identity, Member, PublishError, Roster, Schedule, Transport,
+    BlockHash, Event, Events, Format, Identity, Member, PublishError, Roster, Schedule, Transport,
     TransportConfig,
 };
 
@@ -32,7 +32,7 @@ async fn main() -> Outcome<()> {
             _ => Member::relay(identity, address),
         });
     }
-    let roster = Roster::new("bench", mtu, 32 << 20, Schedule::Any, members)?;
+    let roster = Roster::new("bench", mtu, 128 << 20, Schedule::Any, members)?;
     let (mut transports, mut receivers) = (Vec::new(), Vec::new());
     for (index, identity) in identities.into_iter().enumerate() {
         let cut_off_file = dir.path().join(index.to_string());
@@ -51,7 +51,8 @@ async fn main() -> Outcome<()> {
 
     let mut height = 0;
     println!("{:>10} {:>12} {:>12}", "bytes", "alone, ms", "blocks/s");
-    for size in SIZES {
+    let given = Vec::from_iter(std::env::args().filter_map(|word| word.parse().ok()));
+    for size in if given.is_empty() { SIZES.to_vec() } else { given } {
         let bytes = Bytes::from_iter(std::iter::repeat_with(rand::random).take(size));
         let mut rate = async |overlap| {
             blocks_per_second(&transports[0], &mut receivers, &mut height, &bytes, overlap).await
@@ -59,6 +60,13 @@ async fn main() -> Outcome<()> {
         let (alone, overlapping) = (rate(1).await?, rate(OVERLAP).await?);
         println!("{size:>10} {:>12.2} {overlapping:>12.1}", 1000.0 / alone);
     }
+
+    let began = Instant::now();
+    transports[0].network().await?;
+    println!("network: {:.2?}", began.elapsed());
+    let began = Instant::now();
+    transports[0].set_format(Format::Dense, height + 1, true).await?;
+    println!("set_format: {:.2?}", began.elapsed());
     Ok(())
 }
 
