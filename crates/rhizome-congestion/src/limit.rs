@@ -693,8 +693,8 @@ impl Limit {
             && evidence.queue_exceeds(LONG_QUEUE)
     }
 
-    /// Whether a queue has dropped much, then passed most, and now passes under a third of that. A line that
-    /// the node has to itself carries a steady rate while it has a queue.
+    /// Whether a queue has dropped much, then passed most, and now passes under a third of that, or has
+    /// [reopened](Self::has_reopened). A line that the node has to itself carries a steady rate while it has a queue.
     fn shows_rival(&self, latest: &Strain, evidence: &Evidence) -> bool {
         let blocks =
             self.strains.iter().rev().filter(|strain| strain.has_queue && !strain.is_train);
@@ -704,7 +704,19 @@ impl Limit {
         !(latest.is_train || self.policy.is_shared)
             && evidence.queue_exceeds(LONG_QUEUE)
             && survival < FAIR_SHARE
-            && passing.any(|strain| strain.carried > 3.0 * latest.load * survival)
+            && (passing.any(|strain| strain.carried > 3.0 * latest.load * survival)
+                || self.has_reopened(latest))
+    }
+
+    /// Whether a queue that had shut an uplink out now passes three times as much, and more than a failed line would.
+    fn has_reopened(&self, latest: &Strain) -> bool {
+        let shut_out = self.strains.iter().filter(|strain| {
+            strain.has_queue
+                && !strain.is_train
+                && strain.survival < 2.0 * DROPS
+                && 3.0 * strain.carried < latest.carried
+        });
+        self.policy.is_paced && latest.carried > self.policy.usual && shut_out.count() >= 2
     }
 
     /// The streak's samples of the last [`HOLD`].
@@ -1074,6 +1086,13 @@ mod tests {
         let (most, little) = (filled(400.0, 0.8, 25.0), filled(400.0, 0.1, 25.0));
         assert_eq!(uplink_after(400.0, &[most, little, little, little, little]), 40.0);
         assert_eq!(uplink_after(400.0, &[little, little, most, little, little, little]), 400.0);
+    }
+
+    #[test]
+    fn a_full_queue_that_passes_far_more_after_shutting_the_uplink_out_has_a_rival() {
+        let shut = filled(300.0, 0.03, 25.0);
+        assert_eq!(uplink_after(300.0, &[shut, shut, filled(160.0, 0.3, 25.0)]), 300.0);
+        assert!(uplink_after(300.0, &[shut, shut, filled(160.0, 0.06, 25.0)]) < 10.0);
     }
 
     #[test]
