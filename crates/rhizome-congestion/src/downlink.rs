@@ -124,8 +124,16 @@ impl Meter {
         self.bytes as f64 * 8.0 / self.length(now).as_secs_f64()
     }
 
-    /// Ends the interval, and moves the limit by what the interval showed.
-    fn judge(&mut self, now: Time, common: Common, rtt: Duration, host: Host) -> Effect {
+    /// Ends the interval, and moves the limit by what the interval showed. Mild congestion moves nothing if it
+    /// `may_be_the_senders`.
+    fn judge(
+        &mut self,
+        now: Time,
+        common: Common,
+        rtt: Duration,
+        host: Host,
+        may_be_the_senders: bool,
+    ) -> Effect {
         // Arrivals time the interval, after the queue, so its length is `T + dq` in the formula of
         // `sample.rs`.
         let (length, limit, queue) =
@@ -141,7 +149,8 @@ impl Meter {
             least_stretch: stretch,
             is_train: false,
         };
-        let effect = if self.limit.is_of_the_cores(&sample, host) {
+        let is_the_senders = may_be_the_senders && self.limit.is_mildly_congested(&sample);
+        let effect = if is_the_senders || self.limit.is_of_the_cores(&sample, host) {
             Effect::Unclear
         } else {
             self.limit.update(now, &sample)
@@ -430,7 +439,10 @@ impl DownlinkControl {
             self.meter.discard();
             return None;
         }
-        let effect = self.meter.judge(now, common, rtt, host);
+        // All that a sole link shows is common, its sender's own queue too.
+        let may_be_the_senders =
+            self.links.len() == 1 && stats.values().all(|link| link.inward.is_sender_congested);
+        let effect = self.meter.judge(now, common, rtt, host, may_be_the_senders);
         self.brim.update(now, arrived, effect, &mut self.meter.limit);
         for link in self.links.values_mut().filter(|_| effect == Effect::Cut) {
             link.path.limit.set_rate(link.path.limit.uncut(), "the downlink was congested");
@@ -460,7 +472,7 @@ impl DownlinkControl {
             evidence.survival /= self.common.0;
             evidence.error /= self.common.0;
             evidence.jitter += self.common.1;
-            let effect = link.path.judge(now, Common::of_one(evidence), stats.rtt, host);
+            let effect = link.path.judge(now, Common::of_one(evidence), stats.rtt, host, false);
             cuts += u64::from(effect == Effect::Cut);
         }
         cuts

@@ -296,6 +296,14 @@ impl Limit {
         is_held_down && passed.is_some_and(|passed| passed > LEAST_RANDOM_SURVIVAL)
     }
 
+    /// Whether a sample left the limit unfilled, and met congestion that cost it few packets.
+    pub fn is_mildly_congested(&self, sample: &Sample) -> bool {
+        let evidence = &sample.common.at_best;
+        !self.is_filled(sample)
+            && evidence.survival > ALIKE
+            && self.passed(evidence, sample).is_some()
+    }
+
     pub fn update(&mut self, now: Time, sample: &Sample) -> Effect {
         let (before, evidence) = (self.rate, sample.common.at_best);
         // Loss is excused only as far as the latest samples under load show it.
