@@ -24,6 +24,8 @@ const LEADERS_CALLING: usize = 5;
 const VOTING_FOR: Duration = Duration::from_secs(60);
 /// A member counts as a leader for so long after its turn, which outlasts the votes to it.
 const LEADING_FOR: Duration = Duration::from_secs(20);
+/// At 30 % loss each way, all of these fail once in 50,000 times.
+const HELLOS_TO_LEADER: u8 = 16;
 /// The time between two hellos.
 const GAP: Duration = Duration::from_millis(250);
 /// The first hellos to one leader are spread over this time, since each may cost it a key agreement.
@@ -39,14 +41,18 @@ pub struct Greeting {
 }
 
 impl Greeting {
-    /// At 30 % loss each way, all of its hellos fail once in 50,000 times.
     pub fn to_leader(at: Time) -> Greeting {
-        Greeting { at, left: 16, is_call: false }
+        Greeting { at, left: HELLOS_TO_LEADER, is_call: false }
     }
 
     /// These need no answer, and many go to members that are down.
     fn call(at: Time) -> Greeting {
         Greeting { at, left: 5, is_call: true }
+    }
+
+    /// Whether this hello is among the first half of those to a leader. The others keep to a way that has worked.
+    fn tries_shortcut(&self) -> bool {
+        !self.is_call && self.left > HELLOS_TO_LEADER / 2
     }
 
     /// Whether a packet from the member makes the greeting needless, although it brings no ticket.
@@ -119,6 +125,8 @@ impl Votes {
         voter.greeting = Some(next).filter(|next| next.left > 0);
         let (label, way_back) = (voter.outbound.label(now), voter.way_back);
         if way_back != Way::Straight {
+            let way_back =
+                if greeting.tries_shortcut() { node.shortened(way_back) } else { way_back };
             // The hello and its welcome cross twice as many lossy hops.
             for _ in 0..2 {
                 self.ways.send(now, (peer, way_back), Cargo::Hello(label), node);

@@ -68,6 +68,17 @@ impl Surroundings<'_> {
         !(self.is_public(self.around.me) && self.is_public(peer)) && self.link(peer).is_none()
     }
 
+    /// A way without its first relay, if this node can dial the second. A hidden member seeks a public one through a
+    /// sentry and a neighbour of that member, and the way back needs only the sentry.
+    pub(super) fn shortened(&self, way: Way) -> Way {
+        match way {
+            Way::Through(relays) if relays.get(1).is_some_and(|&next| !self.needs_relay(next)) => {
+                Relays::NONE.followed_by(&relays[1..]).map_or(way, Way::Through)
+            }
+            _ => way,
+        }
+    }
+
     fn neighbours(&self) -> impl Iterator<Item = PeerId> {
         self.around.neighbours.iter().map(|(_, neighbour)| neighbour.id)
     }
