@@ -34,6 +34,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Thrift](thrift.md) | current | |
 | [What the compact format's seeds showed](seeds-of-the-compact-format.md) | current | |
 | [What the seeds of slack and lean showed](seeds-of-slack-and-lean.md) | current | |
+| [What the seeds of reports and strides showed](seeds-of-reports.md) | current | |
 | [Sparse pieces, patient leaves and the compact format](sparse-pieces.md) | current | |
 | [Marks in place of heights](height-marks.md) | current | |
 | [Cheap leaves: built, measured and not taken](cheap-leaves.md) | current | |

@@ -47,4 +47,4 @@ The producer now strikes an idle first hop if three neighbours took second copie
 
 **Test.** Those in `crates/rhizome-lab/tests/simulator/withholders.rs` play both forests. `nor_do_they_spoil_a_second_block_on_other_seeds` is expected to fail.
 
-**Still open.** In either forest, a turncoat that a node did not use in the first strike can spoil the second, and routes around suspects are longer for a while. Such a block takes up to 320 ms for 190.
+**Still open.** A node now [avoids the neighbours that sent nothing of the first strike](../seeds-of-reports.md#turncoats), but the second still takes over 1.25 times an ordinary block on 3 of 12 seeds, at up to 330 ms for 200. Routes around suspects are also longer for a while.

@@ -31,6 +31,8 @@ pub struct Ledger {
     late: u32,
     served: u32,
     has_served: bool,
+    /// The neighbour sent nothing of the last block that another kept back, so it may have been waiting to do the same.
+    pub is_unproven: bool,
     /// When the open round began, and when it last had a late generation.
     round_at: Time,
     late_at: Time,
@@ -101,7 +103,7 @@ impl Ledger {
 mod tests {
     use crate::fixtures::{ME, at, link, neighbourhood, peer};
     use crate::neighbourhood::Neighbourhood;
-    use crate::score::Observation::{self, Late, Served, Withheld};
+    use crate::score::Observation::{self, Late, Proven, Served, Unproven, Withheld};
 
     const NEIGHBOURS: usize = 10;
 
@@ -189,6 +191,19 @@ mod tests {
         node.wait(200, 0);
         let penalty = |slot| node.around.scores.penalty(peer(slot));
         assert!((1..NEIGHBOURS).all(|slot| penalty(0) < penalty(slot)));
+    }
+
+    #[test]
+    fn an_unproven_neighbour_is_dear_however_it_serves_until_nobody_is_a_suspect() {
+        let mut node = Node::new();
+        let penalty = |node: &Node, slot| node.around.scores.penalty(peer(slot)).round();
+        node.block(0, |_, _| Served);
+        node.block(0, |slot, _| *[Withheld, Unproven].get(slot).unwrap_or(&Proven));
+        node.block(0, |_, _| Served);
+        assert_eq!((node.suspects(), penalty(&node, 1), penalty(&node, 2)), (vec![0], 100.0, 0.0));
+        node.wait(33_000, 0);
+        node.block(0, |slot, _| if slot == 0 { Withheld } else { Served });
+        assert_eq!(penalty(&node, 1), 0.0);
     }
 
     #[test]

@@ -52,6 +52,10 @@ pub enum Observation {
     Withheld,
     /// The peer was the parent in several stripes of a short block, and others had to bring all of that.
     Barren,
+    /// The peer sent pieces of a short block that another kept back.
+    Proven,
+    /// The peer sent nothing of such a block. It may have had nothing, or not have been asked.
+    Unproven,
     /// The peer was neither greedy nor deaf.
     Behaved,
     /// The peer took most of the block from this node, or far more than it reports having.
@@ -74,7 +78,11 @@ impl Observation {
             Observation::Greedy => "it took too much",
             Observation::Deaf => "it never acknowledged a header",
             Observation::Behaved => "it behaved",
-            Observation::Served | Observation::Useful | Observation::Lag(_) => "no reason",
+            Observation::Served
+            | Observation::Proven
+            | Observation::Unproven
+            | Observation::Useful
+            | Observation::Lag(_) => "no reason",
         }
     }
 }
@@ -151,6 +159,11 @@ impl Scores {
         self.penalty(peer) >= SUSPECT_MS
     }
 
+    /// See [`Observation::Unproven`].
+    pub fn is_unproven(&self, peer: PeerId) -> bool {
+        self.by_peer.get(&peer).is_some_and(|score| score.ledger.is_unproven)
+    }
+
     /// By how many milliseconds the last block showed that a peer understates its distance.
     pub fn lag(&self, peer: PeerId) -> u16 {
         self.by_peer.get(&peer).map_or(0, |score| score.lag)
@@ -196,6 +209,10 @@ impl Scores {
                 score.ledger.strike(now);
                 penalty
             }
+            Observation::Proven | Observation::Unproven => {
+                score.ledger.is_unproven = observation == Observation::Unproven;
+                penalty
+            }
             Observation::Behaved => penalty * 0.7,
             Observation::Greedy => penalty + USELESS_MS / 3.0,
             Observation::Deaf if now < score.deaf_until => penalty,
@@ -229,6 +246,7 @@ impl Scores {
     ///
     /// At most half of the neighbours are suspects for their debts: if more seem to deserve it, the fault may be this
     /// node's own. While any is, one that has yet to serve anything may well be the next, and is nearly a suspect.
+    /// So is one that is [unproven](Observation::Unproven), since withholders that strike together serve well in between.
     pub fn review(&mut self, now: Time, neighbours: &Neighbours) {
         let scores = neighbours.sources().filter_map(|(_, fellow)| self.by_peer.get(&fellow.id));
         let fellows = scores.filter(|score| score.ledger.has_served());
@@ -251,11 +269,12 @@ impl Scores {
         let is_attacked = (1..=room).contains(&debtors);
         for (has_served, debt_ms, peer) in debts {
             let score = self.by_peer.entry(peer).or_default();
+            score.ledger.is_unproven &= debtors > 0;
             score.handicap_ms = if debt_ms >= SUSPECT_MS && room > 0 {
                 room -= 1;
                 debt_ms
             } else {
-                let is_untried = is_attacked && !has_served;
+                let is_untried = is_attacked && (!has_served || score.ledger.is_unproven);
                 SUSPECT_MS.next_down().min(if is_untried { SUSPECT_MS } else { debt_ms })
             };
         }

@@ -327,6 +327,30 @@ fn a_parent_that_brings_nothing_of_a_short_block_gets_a_strike_unless_it_is_hind
 }
 
 #[test]
+fn a_swift_block_that_was_kept_back_proves_those_that_sent_some() {
+    let verdicts = |generations, pace_us, parent_has| {
+        let header = header(1, BLOCK_LEN / GENERATIONS * generations);
+        let header = Header { pace: Duration::from_micros(pace_us), ..header.fields().clone() };
+        let mut node = Node::with_header(ME, header.sign::<Ristretto>(&identity(PRODUCER)));
+        node.transfer.go_live(node.now(), node.now(), true, &node.around);
+        node.hear_has(PARENT, parent_has);
+        node.hear_has(NEAR, 1);
+        for _ in 0..60 {
+            node.now_ms += 5;
+            node.review();
+        }
+        (0..generations).for_each(|generation| node.receive(NEAR, generation, 32, true));
+        let conduct = node.transfer.poll_conduct(node.now(), &node.around).unwrap_or_default();
+        [(NEAR, Observation::Proven), (PARENT, Observation::Unproven)]
+            .map(|(slot, verdict)| conduct.contains(&(peer(slot), verdict)))
+    };
+    assert_eq!(verdicts(35, 400, 1), [true; 2]);
+    assert_eq!(verdicts(35, 400, 0), [false; 2], "nothing was kept back");
+    assert_eq!(verdicts(35, 2000, 1), [false; 2], "the block is not swift");
+    assert_eq!(verdicts(8, 400, 1), [false; 2], "too few generations");
+}
+
+#[test]
 fn a_queue_that_shows_in_the_round_trip_puts_off_a_timeout_but_not_without_limit() {
     let asks_at = |queue_ms| {
         let mut node = Node::live();

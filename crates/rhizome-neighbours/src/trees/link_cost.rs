@@ -29,6 +29,8 @@ pub(super) struct LinkCost {
     pub handicap: f32,
     /// The neighbour's score is so bad that the distances that it offers are not believed.
     pub is_suspect: bool,
+    /// See [`Observation::Unproven`](crate::score::Observation::Unproven).
+    pub is_unproven: bool,
     /// By how many milliseconds the last block showed that the neighbour understates its distance.
     pub lag: u16,
     /// How many milliseconds longer than at 300 Mbit/s one stripe takes at the path's rate
@@ -64,6 +66,7 @@ impl LinkCost {
             penalty: scores.penalty(neighbour.id),
             handicap: scores.penalty(neighbour.id),
             is_suspect: scores.is_suspect(neighbour.id),
+            is_unproven: scores.is_unproven(neighbour.id),
             lag: scores.lag(neighbour.id),
             narrowness: on_path.saturating_sub(USUAL_STRIPE_TIME) as f32 / 1e3,
             low_stake: 0.0,

@@ -683,6 +683,23 @@ mod tests {
     }
 
     #[test]
+    fn an_unproven_parent_loses_its_stripes_to_a_better_offer_at_once() {
+        let kept = |observation| {
+            let mut node = Node::new(ME, &[20, 20]);
+            node.hear(0, offer(250));
+            node.review();
+            let Neighbourhood { trees, neighbours, scores, .. } = &mut node.around;
+            scores.observe(node.now, peer(0), observation);
+            trees.refresh_links(neighbours, scores, 9.0);
+            node.hear(1, offer(100));
+            node.review();
+            node.children_of(0)
+        };
+        let [proven, unproven] = [Observation::Proven, Observation::Unproven].map(kept);
+        assert!(unproven + 3 < proven, "{proven} and {unproven}");
+    }
+
+    #[test]
     fn a_new_forest_waits_a_while_for_a_better_offer_than_a_suspects() {
         let mut node = Node::new(ME, &[20]);
         let Neighbourhood { trees, neighbours, scores, .. } = &mut node.around;

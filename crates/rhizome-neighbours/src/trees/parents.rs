@@ -199,7 +199,15 @@ impl Parents {
                 (Some(current), Some((best, best_cost))) => {
                     let gain = cost(current) - best_cost;
                     chosen.is_unsettled |= gain > 0.0;
-                    let chance = gain / (prices.step[best.parent] * DAMPING);
+                    let is_unproven = |route: Route| {
+                        inputs.links.get(route.parent).is_some_and(|link| link.is_unproven)
+                    };
+                    // The next strike may come within a second, which damping would outlast.
+                    let chance = if is_unproven(current) && !is_unproven(best) {
+                        1.0
+                    } else {
+                        gain / (prices.step[best.parent] * DAMPING)
+                    };
                     Some(if gain > 0.0 && rng.random::<f32>() < chance { best } else { current })
                 }
                 (current, best) => current.or(best.map(|(route, _)| route)),

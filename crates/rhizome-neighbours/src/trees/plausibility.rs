@@ -91,6 +91,7 @@ mod tests {
         delay: 12,
         handicap: 0.0,
         is_suspect: false,
+        is_unproven: false,
         lag: 0,
         narrowness: 0.0,
         stripe_time: None,

@@ -3,7 +3,11 @@
 //! Withholders that strike together starve each other. One that is starved has nothing to keep back while it is
 //! asked, so [`owed`](super::owed) misses it. A short block is also only one round of its ledger, which the next good
 //! blocks wash out. An honest relay mends its own stripes meanwhile, and nearly always brings some piece.
+//!
+//! One that was not asked at all is not found either. So a block that some sender has kept back is a [test](can_prove)
+//! of all neighbours, and those that sent some of it are preferred.
 
+use rhizome_overlay::MAX_NEIGHBOURS;
 use rhizome_wire::wire::STRIPES;
 
 use super::request::{Pending, SenderRecord};
@@ -33,6 +37,12 @@ pub(super) fn outrun_parents<B: Backend>(view: &View<'_, B>, generations: &[Pend
         (is_overdue && view.block.generation(generation).rank() == 0).then_some(request.sender)
     };
     generations[..sources].iter().enumerate().filter_map(parent).collect()
+}
+
+/// Whether it tells against a neighbour that it sent nothing of this block. Of a block with few generations most
+/// send nothing. One that is not [swift](View::is_swift) leaves time for repairs, so a withholder costs it little.
+pub(super) fn can_prove<B: Backend>(view: &View<'_, B>) -> bool {
+    view.block.sources() >= MAX_NEIGHBOURS && is_short(view) && view.is_swift()
 }
 
 fn is_short<B: Backend>(view: &View<'_, B>) -> bool {

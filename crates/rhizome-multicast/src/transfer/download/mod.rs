@@ -31,7 +31,7 @@ use rhizome_link::{Pacer, PeerId, Time};
 use rhizome_trace::{Event, Way};
 use rhizome_wire::wire::{Advertised, RankReport, STRIPES, piece_wire_bytes};
 
-use self::barren::{is_barren, outrun_parents};
+use self::barren::{can_prove, is_barren, outrun_parents};
 use self::feedback_timers::FeedbackTimers;
 pub(super) use self::feedback_timers::Repeats;
 use self::lag::Lags;
@@ -81,6 +81,8 @@ pub(super) struct Download {
     claims: Claims,
     /// What the senders' ledgers have yet to learn.
     conduct: Vec<(PeerId, Observation)>,
+    /// A sender has kept a generation back, and the ledgers have yet to learn who else sent some of the block.
+    is_attacked: bool,
     feedback: FeedbackTimers,
 }
 
@@ -97,6 +99,7 @@ impl Download {
             lags: Lags::default(),
             claims: Claims::default(),
             conduct: Vec::new(),
+            is_attacked: false,
             feedback: FeedbackTimers::default(),
         }
     }
@@ -146,6 +149,15 @@ impl Download {
     /// What senders have done with this node's requests since the last call.
     pub fn poll_conduct<B: Backend>(&mut self, view: &View<'_, B>) -> Vec<(PeerId, Observation)> {
         self.review_claims(view);
+        self.is_attacked |= self.conduct.iter().any(|&(_, seen)| seen == Observation::Withheld);
+        if self.is_attacked && view.block.lacking() == 0 && can_prove(view) {
+            self.is_attacked = false;
+            let relays = view.peer_links().filter(|(_, peer)| peer.id != view.block.producer());
+            self.conduct.extend(relays.map(|(slot, relay)| {
+                let has_sent = self.senders[slot].useful > 0;
+                (relay.id, if has_sent { Observation::Proven } else { Observation::Unproven })
+            }));
+        }
         std::mem::take(&mut self.conduct)
     }
 
