@@ -20,3 +20,19 @@ That holds for blocks of 12 to 64 generations that leave their producer within 3
 | And a proof that outlasts later strikes | 218 | 3 | 251 |
 
 Blocks of 1.51 MB, on seeds 1 to 8, went from 247 to 231 ms. We did not trace the three seeds that still fail, so [the bug](bugs/withholders-stay-in-small-forests.md) stays open.
+
+## The shared ocean
+
+**Two European nodes believed in 1,720 Mbit/s on a line of 1,000.** A train's queue is measured against the one that its link showed before. All nodes search at once, so links across the ocean had a queue from other nodes' trains.
+We infer that this had drained and cancelled the train's own: five links showed none at 1,980 Mbit/s, and the rate counted as proven. None of 160 nodes without an ocean did the same.
+The two nodes later overflowed their own uplinks, and said so. Their receivers then undid every cut of those paths, although the ocean had caused the cuts.
+
+**Now, if a quorum of links had no queue before a train and all of those show one, the other links cannot vouch for it.**
+
+| `a_shared_ocean_path_is_not_flooded` | The ocean dropped after the first block, % | Received, in blocks |
+|---|---|---|
+| Seed 1 | 15.7 → 0.4 | 1.46 → 1.26 |
+| Seed 2 | 20.5 → 0.0 | 1.38 → 1.35 |
+| Seed 7 | 0.0 → 1.4 | 1.27 → 1.31 |
+
+The other nine seeds of twelve give the same figures as before. Seed 12 still breaks `lean`, at 1.402, with no such rate.
