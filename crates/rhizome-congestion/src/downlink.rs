@@ -434,14 +434,18 @@ impl DownlinkControl {
         self.links.values_mut().for_each(|link| link.at_downlink_start = link.totals);
         let arrived = self.meter.arrived(now);
         self.peak = self.peak.max(arrived);
-        // A trickle fills no line.
-        if arrived < FLOOR / 2.0 {
+        // A trickle fills no line. And fast lines that have fallen drop at their own end until their senders have cut them.
+        let congested = stats.values().filter(|link| link.inward.is_sender_congested).count();
+        let are_senders_congested = congested >= Common::quorum(self.links.len());
+        if arrived < FLOOR / 2.0
+            || (are_senders_congested
+                && self.meter.limit.is_dropping_on_a_fast_line(&common.at_best))
+        {
             self.meter.discard();
             return None;
         }
         // All that a sole link shows is common, its sender's own queue too.
-        let may_be_the_senders =
-            self.links.len() == 1 && stats.values().all(|link| link.inward.is_sender_congested);
+        let may_be_the_senders = self.links.len() == 1 && are_senders_congested;
         let effect = self.meter.judge(now, common, rtt, host, may_be_the_senders);
         self.brim.update(now, arrived, effect, &mut self.meter.limit);
         for link in self.links.values_mut().filter(|_| effect == Effect::Cut) {

@@ -304,6 +304,13 @@ impl Limit {
             && self.passed(evidence, sample).is_some()
     }
 
+    /// Whether packets were dropped with no queue, under a limit far above the first guess.
+    pub fn is_dropping_on_a_fast_line(&self, evidence: &Evidence) -> bool {
+        self.limit() > 4.0 * FIRST_GUESS
+            && self.is_dropping(evidence)
+            && !evidence.queue_exceeds(SLIGHT_QUEUE)
+    }
+
     pub fn update(&mut self, now: Time, sample: &Sample) -> Effect {
         let (before, evidence) = (self.rate, sample.common.at_best);
         // Loss is excused only as far as the latest samples under load show it.
