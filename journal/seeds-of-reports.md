@@ -27,7 +27,9 @@ Blocks of 1.51 MB, on seeds 1 to 8, went from 247 to 231 ms. We did not trace th
 We infer that this had drained and cancelled the train's own: five links showed none at 1,980 Mbit/s, and the rate counted as proven. None of 160 nodes without an ocean did the same.
 The two nodes later overflowed their own uplinks, and said so. Their receivers then undid every cut of those paths, although the ocean had caused the cuts.
 
-**Now, if a quorum of links had no queue before a train and all of those show one, the other links cannot vouch for it.**
+**Now a train proves no rate while another queue drains,** so the next train corrects it.
+A second cure was built too: if a quorum of links had no queue before a train and all of those show one, the others cannot vouch for it. It needs more code, and one is enough.
+[Its patch](../prototypes/unmasked-trains.patch) is against `dee6fd00`, and these figures are for that patch alone.
 
 | `a_shared_ocean_path_is_not_flooded` | The ocean dropped after the first block, % | Received, in blocks |
 |---|---|---|
