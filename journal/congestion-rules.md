@@ -44,6 +44,7 @@ Under a backlog all the neighbours' downlinks have short queues. So a queue of u
 A limit of the whole node falls only if more than a third of all its links show congestion, and two thirds of those in use. It rises
 only if more than a third are clean. So a third of the neighbours can move only their own links, up or down.
 A sender whose own uplink is congested, has a rival, or is below 100 Mbit/s, says so in its reports, and its neighbours then blame no path.
+If over a third say so, drops without a queue cut no downlink of over 800 Mbit/s. If a sole neighbour says so, neither do a queue or drops of under 13 % cut a limit that is not filled.
 
 Until there has been congestion, the grants add up to 1.5 times the uplink's rate or the fastest that anything has arrived. One block does not
 need that, but it keeps a dozen senders with a backlog from flooding the node. An operator's `downlink_mbit` narrows them only while arrivals are close to it.
@@ -61,6 +62,7 @@ A flow such as BBR keeps a queue full, and takes whatever a node gives up. The u
 |---|---|
 | While the node is idle, five links in six have a queue in one direction | 6 s |
 | A queue drops much, then passes over 30 %, then under a third as much | 6 s |
+| A queue drops 94 % of an uplink's load twice, then passes three times as much and over 25 Mbit/s, but under half | 6 s |
 | A queue of over 12 ms drops 94 % of an uplink's load of over 400 Mbit/s | The queue's first second |
 
 Beside a rival, no cut goes below twice the best throughput of the last 3 s. Until half a second of sending has passed without heavy drops, the uplink sends packets singly, since a full queue

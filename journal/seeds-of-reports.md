@@ -38,3 +38,46 @@ A second cure was built too: if a quorum of links had no queue before a train an
 | Seed 7 | 0.0 → 1.4 | 1.27 → 1.31 |
 
 The other nine seeds of twelve give the same figures as before. Seed 12 still breaks `lean`, at 1.402, with no such rate.
+
+We also tried to let such a train prove nothing, so that the next one can lower the rate. That gave 0.1 % on seed 1 and 2.1 on seed 2, but it believes the wrong rate until another train refutes it.
+
+## Beside BBR
+
+**A producer of 300 Mbit/s was cut to 9, and needed 1.6 s more to see its rival.** The flow had begun 1.2 s before the block, and the idle node had not seen its queue. The queue dropped 96 % at first, and then passed 50 Mbit/s.
+Only a throughput that swings down counted as a sign. **Now one that triples after the uplink was shut out counts too,** if it is over 25 Mbit/s and most packets are still dropped.
+
+The slowest delivery on seed 1 fell from 2,707 to 1,387 ms. Two more seeds of sixteen changed, from 1,616 to 1,457 and from 1,709 to 1,647.
+Seed 4 takes 8.7 s with and without the rule. We did not trace it: see [the open bug](bugs/bbr-flow-starves-a-producer.md).
+
+## A follower with one pin
+
+**It took its member's full uplink for its own downlink, and cut a line of 100 Mbit/s to 21.** The member sent 104 Mbit/s, mostly to another follower. With one link, all that the link shows counts as common.
+Now mild congestion under an unfilled limit moves nothing while a sole neighbour says that its uplink is congested.
+
+The slowest block on seed 1 fell from 2,050 to 1,604 ms, and eight seeds take 1,564 to 1,647. Excusing only the queue gave 1,976, since the member's queue dropped 8 % as well.
+
+## Votes to a hidden leader
+
+**Many members reached a hidden leader through two relays, where its sentry alone would do.** The leader seeks a member through a sentry and that member's neighbour too, and the member greeted it back by the same way.
+That is a detour with three lossy hops, and the copies are counted for two. Now the first eight hellos of a greeting leave out the first relay, if the member can dial the second.
+
+The p99 on seed 1 fell from 164 to 49 ms beyond the one-way delay, and eight seeds give 45 to 60. The two slowest votes of seed 1 had lost all five copies on a straight way, which befalls one vote in 400.
+
+## Lines that fall from 2,000 to 200 Mbit/s
+
+On seed 54 the producer is 237 ms from its median neighbour, and the block after the fall took 1,532 ms. Its relays went on flooding their uplinks for up to a second, and their receivers cut their own downlinks for those drops.
+**Now drops without a queue cut no fast downlink while over a third of the neighbours say that their uplinks are congested.**
+
+| The block after the fall, ms | Seeds | Mean | Seed 54 | The worst |
+|---|--:|--:|--:|--:|
+| Before | 120 | 1,279 | 1,532 | 1,532 |
+| **The rule** | 120 | 1,271 | 1,445 | 1,451 |
+| The same on the word of two neighbours, which could both lie | 120 | 1,259 | 1,388 | 1,445 |
+| Before, on fewer seeds | 28 | 1,282 | 1,532 | 1,532 |
+| A shorter queue counts as an overrun | 28 | 1,290 | 1,541 | 1,541 |
+| A relay whose downlink has fallen judges its uplink by fewer links | 28 | 1,283 | 1,532 | 1,532 |
+| It cuts its uplink with its downlink | 28 | 1,288 | 1,550 | 1,550 |
+| The producer cuts on the word of its five nearest links | 20 | 1,295 | 1,490 | 1,490 |
+
+**The gain in the mean is within the noise,** since seeds differ by 75 ms. So the next reshuffle may well put one seed of the 120 over 1,500 again.
+Most of the loss is the producer's first 400 ms, in which it sends the whole block into a line that passes a tenth of it.
