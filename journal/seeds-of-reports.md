@@ -55,6 +55,7 @@ Seed 4 takes 8.7 s with and without the rule. We did not trace it: see [the open
 Now mild congestion under an unfilled limit moves nothing while a sole neighbour says that its uplink is congested.
 
 The slowest block on seed 1 fell from 2,050 to 1,604 ms, and eight seeds take 1,564 to 1,647. Excusing only the queue gave 1,976, since the member's queue dropped 8 % as well.
+By reading, a downlink that such a sender overloads by under 13 % is then not cut either.
 
 ## Votes to a hidden leader
 

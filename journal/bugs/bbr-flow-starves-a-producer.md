@@ -15,3 +15,4 @@ Simulated, the p99 is 611 to 895 ms on twelve seeds. Real processes were not tri
 
 **Still open.** `polite` breaks beside BBR. On 400 to 500 Mbit/s with loss, the block that meets the flow's start takes up to 1.65 s. BBR on a shared ocean path still makes blocks take 2 to 3 s:
 `a_bbr_flow_on_a_shared_path_makes_no_block_late` is expected to fail.
+On 300 Mbit/s the rival can still go unseen, or be seen late: seed 4 of the second test's scenario takes 8.7 s, where fifteen others take 1.1 to 2.3. We have not traced which.
