@@ -254,7 +254,7 @@ rhizome sim --nodes 300 --blocks 5 --seed 11 --hollow --hostile 0.2 --hostile-ki
 ## The cheapest half of the seats
 
 With Solana's stakes those have 6 % of the stake, and [win little](../docs/security.md#seats-and-stake). The load is 4 MiB every 200 ms on wide lines.
-Every honest node got every block. [The benchmarks](../docs/testing.md#fast-chains) have the long runs. Each figure here is the p99 of one simulated run, in ms:
+Every honest node got every block. [The benchmarks](benchmarks-0.6.md#fast-chains) have the long runs. Each figure here is the p99 of one simulated run, in ms:
 
 ```sh
 rhizome sim scenarios/profiles/cheap-half.toml --hollow --seed 6 --blocks 10 --hostile-kinds dialler

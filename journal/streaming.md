@@ -59,7 +59,7 @@ With a build of 300 ms, `lean.toml` gave 1.271, and no promise broke in it, in `
 `isolated` held against the `spammer`, and against the `evictor` and the `herald` when a patch, which we did not keep, made their duds segments. No simulated attacker sends streams that are full of real pieces.
 Three runs of whole blocks had the same digest before and after.
 
-On the measured map, [three seeds](../docs/testing.md#streamed-blocks) took 375 to 384 ms after the last byte, against an aim of 400. **Forty real nodes miss it, with 427, 518 and 418 ms.** We have not explained the 518.
+On the measured map, [three seeds](benchmarks-0.6.md#streamed-blocks) took 375 to 384 ms after the last byte, against an aim of 400. **Forty real nodes miss it, with 427, 518 and 418 ms.** We have not explained the 518.
 Their whole blocks took 752, 730 and 699 ms, and 751, 753 and 708 before streaming was built. A first try on eight cores was bound by the machine, and showed nothing.
 
 ## What went wrong

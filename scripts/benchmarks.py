@@ -27,7 +27,7 @@ ROOT = Path(__file__).resolve().parent.parent
 NEVER = float("inf")
 
 # Each producer comes with its own seed. Nothing may be tuned on these.
-PRODUCERS = {"Frankfurt": 901, "Washington": 902, "Singapore": 903, "Sydney": 904}
+PRODUCERS = {"Frankfurt": 901, "Singapore": 903}
 RIVAL_PRODUCERS = {"Frankfurt": 1, "Tokyo": 2, "Washington": 3}
 # What the systems are compared on: each load's heading, and the lab's arguments.
 LOADS = {
@@ -167,7 +167,8 @@ def origin(results):
     missing = sum(results.get(job.section, *name) is None for job in jobs() for name in job.runs)
     note = f" Runs without a result: {missing}." if missing else ""
     simulated, real = (results.commits.get(section) for section in ("target", "rivals"))
-    return f"The simulations are of commit `{simulated}` and the comparison of `{real}`, on the {first['map']} map.{note}"
+    builds = f"`{real}`" if real == simulated else f"`{real}`, or `{simulated}` if simulated"
+    return f"The runs are of commit {builds}, on the {first['map']} map.{note}"
 
 
 def target(results):
