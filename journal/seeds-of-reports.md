@@ -27,9 +27,7 @@ Blocks of 1.51 MB, on seeds 1 to 8, went from 247 to 231 ms. We did not trace th
 We infer that this had drained and cancelled the train's own: five links showed none at 1,980 Mbit/s, and the rate counted as proven. None of 160 nodes without an ocean did the same.
 The two nodes later overflowed their own uplinks, and said so. Their receivers then undid every cut of those paths, although the ocean had caused the cuts.
 
-**Now a train proves no rate while another queue drains,** so the next train corrects it.
-A second cure was built too: if a quorum of links had no queue before a train and all of those show one, the others cannot vouch for it. It needs more code, and one is enough.
-[Its patch](../prototypes/unmasked-trains.patch) is against `dee6fd00`, and these figures are for that patch alone.
+**Now, if a quorum of links had no queue before a train and all of those show one, the other links cannot vouch for it.** The table is for that rule alone.
 
 | `a_shared_ocean_path_is_not_flooded` | The ocean dropped after the first block, % | Received, in blocks |
 |---|---|---|
@@ -39,7 +37,7 @@ A second cure was built too: if a quorum of links had no queue before a train an
 
 The other nine seeds of twelve give the same figures as before. Seed 12 still breaks `lean`, at 1.402, with no such rate.
 
-We also tried to let such a train prove nothing, so that the next one can lower the rate. That gave 0.1 % on seed 1 and 2.1 on seed 2, but it believes the wrong rate until another train refutes it.
+A second rule covers a node with too few calm links: such a train proves no rate, so that the next one can lower it. By itself that gave 0.1 % on seed 1 and 2.1 on seed 2, but it believes the wrong rate until another train refutes it.
 
 ## Beside BBR
 

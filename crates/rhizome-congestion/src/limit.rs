@@ -465,7 +465,11 @@ impl Limit {
         // A queue that is still short may already be growing.
         let stretch = if self.policy.is_paced { sample.stretch.min(1.0) } else { 1.0 };
         self.rate = self.rate.max(sample.limit * stretch);
-        self.proven = ALIKE * sample.limit * stretch;
+        // Another flow's queue that drained during a train may have hidden the train's own.
+        let Evidence { queue, jitter, .. } = sample.common.at_best;
+        if !sample.is_train || queue >= -(SLIGHT_QUEUE + jitter) {
+            self.proven = ALIKE * sample.limit * stretch;
+        }
         let next_step = (4.0 * self.step).clamp(FIRST_STEP, 2.0 * SEARCH_STEP);
         self.step = if sample.is_train || stretch < 1.0 - DROPS { 0.0 } else { next_step };
         Effect::Clean
@@ -986,6 +990,20 @@ mod tests {
             Sample { common, length, limit: offered, offered, stretch, least_stretch, is_train };
         limit.update(at(0), &sample);
         assert_eq!((limit.rate() / MBIT).round(), 300.0);
+    }
+
+    #[test]
+    fn a_train_that_passed_while_another_queue_drained_does_not_overrule_the_next() {
+        let train = |mbit, queue_ms, stretch| Sample {
+            stretch,
+            least_stretch: stretch,
+            is_train: true,
+            ..filled(mbit, 1.0, queue_ms)
+        };
+        let after = |queue_ms| {
+            uplink_after(1000.0, &[train(2000.0, queue_ms, 1.0), train(2500.0, 6.0, 0.4)])
+        };
+        assert_eq!([after(-7.0), after(0.0)], [1000.0, 1740.0]);
     }
 
     #[test]

@@ -161,6 +161,17 @@ fn padding_finds_the_uplink_through_random_loss_and_then_stops() {
 }
 
 #[test]
+fn a_queue_that_drains_on_half_of_the_paths_hides_none_at_the_uplink() {
+    let mut node = Node::new(f64::MAX / MBIT / 2.0, None);
+    node.queue = Some((300.0 * MBIT, Time::ZERO));
+    for slot in 0..6 {
+        node.stats.get_mut(slot).unwrap().outward.queue = Duration::from_millis(200);
+    }
+    node.run(5000, |_| {});
+    assert!(node.uplink_mbit() < 450.0, "{}", node.uplink_mbit());
+}
+
+#[test]
 fn trains_that_all_lose_a_little_more_than_the_baseline_do_not_end_the_search() {
     let mut node = Node::new(10_000.0, None);
     (node.liars, node.lie) = (12, 0.9);

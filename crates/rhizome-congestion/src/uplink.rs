@@ -417,7 +417,10 @@ impl UplinkControl {
             }
             Some((slot, link))
         });
-        let links = links.collect();
+        let mut links = links.collect();
+        if interval.is_train {
+            unmask(interval, &mut links, Common::quorum(self.witnesses().count()));
+        }
         Some((self.intervals.pop_front()?, links))
     }
 
@@ -449,6 +452,22 @@ impl UplinkControl {
             least_stretch: stretch(most_growth),
             is_train,
         })
+    }
+}
+
+/// Keeps links from vouching for a train if they show no queue only because an earlier one has drained, as on a path
+/// that other nodes' trains share. They are taken to have met the queue that a `quorum` of calm links all show.
+fn unmask(train: &Interval, links: &mut Slots<Evidence>, quorum: usize) {
+    let slack = POLICY.slack[1];
+    let was_calm = |slot: Slot| train.shares[slot].queue_before.as_secs_f64() <= slack;
+    let calm = links.iter().filter(|&(slot, _)| was_calm(slot)).map(|(_, link)| link);
+    let clean = links.values().filter(|link| !link.queue_exceeds(slack)).count();
+    if clean >= quorum
+        && calm.clone().count() >= quorum
+        && calm.clone().all(|link| link.queue_exceeds(slack))
+    {
+        let least = calm.map(|link| link.queue - link.jitter).fold(f64::MAX, f64::min);
+        links.values_mut().for_each(|link| link.queue = link.queue.max(least + link.jitter));
     }
 }
 
