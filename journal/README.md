@@ -123,6 +123,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Hundreds of blocks a second](block-rate.md) | current | |
 | [Old blocks get the slack](slack.md) | current | |
 | [Slow machines relay less](slow-machines.md) | current | |
+| [A producer's backlog after a crash](producer-backlog.md) | current | |
 | [Lines that pass keepalives and fail blocks](filters-reordering-and-full-uplinks.md) | current | |
 | [Receipts](receipts.md) | partly superseded | [epochs](epochs.md) |
 | [Epochs](epochs.md) | partly superseded | [what a witness holds](custody.md) |

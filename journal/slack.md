@@ -80,7 +80,7 @@ Two faults showed in fetches by hash.
 ## What is left
 
 - `storm.toml` breaks `neighbours` on three seeds of five, and with the switch off on two of those three. A whole side lacks the block that the cut caught, and takes a [thirteenth peer](bugs/k09-more-than-twelve-peers.md) for it after the heal.
-- A [producer's backlog](slow-machines.md#what-each-gains) is still late on crowded machines.
+- A [producer's backlog](producer-backlog.md) is still late on crowded machines.
 - The sender's quarter and the fetcher's are counted apart, and need not coincide.
 - Only about 140 of the lab's tests were played with the switch on. [NE2](bugs/ne2-expiring-blocks-make-live-ones-late.md)'s expected failure then passes, so it must lose its `should_panic`.
 - The runs with faults have not been repeated on real machines with these rules.

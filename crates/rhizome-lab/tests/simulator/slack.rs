@@ -156,3 +156,19 @@ fn the_blocks_of_a_backlog_spread_nearly_as_fast_as_any_other() {
     let drained_us = first[&(0, 10)] - first[&(0, 4)];
     assert!(drained_us < 6 * calm * 13 / 10, "six blocks took {drained_us} µs");
 }
+
+/// A block whose life ended while it was being sent again took 2.6 s, or gave way to the whole backlog.
+#[test]
+#[ignore = "takes half a minute of CPU time; .ci/run includes it"]
+fn a_block_that_a_crash_cut_short_is_finished_although_it_was_nearly_old_at_the_restart() {
+    let text = r#"fault = [{ do = "kill", nodes = "node:0", at_s = 2.17, for_s = 3.1 }]"#;
+    let faults = scenario(text).faults;
+    let (plan, run) = play(&Scenario { blocks: 3, warmup_s: 8.0, faults, ..file("backlog") });
+    let starts =
+        run.records.iter().filter(|record| matches!(record.fact, Fact::Started { node: 0, .. }));
+    let back_us = starts.map(|record| record.at_us).max().expect("a restart");
+    let first = deliveries(&run);
+    let relays = (1..plan.nodes.len() as NodeId).map(|node| first[&(node, 2)]);
+    let took_us = quantile(relays, 1.0) - back_us;
+    assert!(took_us < 2_000_000, "{took_us} µs");
+}
