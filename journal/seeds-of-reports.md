@@ -80,3 +80,44 @@ On seed 54 the producer is 237 ms from its median neighbour, and the block after
 
 **The gain in the mean is within the noise,** since seeds differ by 75 ms. So the next reshuffle may well put one seed of the 120 over 1,500 again.
 Most of the loss is the producer's first 400 ms, in which it sends the whole block into a line that passes a tenth of it.
+
+## A slow node's socket overflows
+
+**A node on 0.08 cores lost up to half of a block in its socket during one series of checks, and then sat idle for 300 to 500 ms.**
+Senders learn of such a loss only from two rounds of feedback. The node put each off by 200 ms, because it was *behind*, and its own stalls had stretched its timeouts by a second.
+We first suspected strides. Without them seed 4 broke `recovers` just the same.
+
+- A slow node whose socket is empty sends feedback as in a block's tail.
+- It allows a holder nothing for its own stalls in the last 32 generations. That had applied to the last eight.
+
+| [CP2](bugs/cp2-catch-up-starves-live-blocks.md)'s scenario | Seeds | Broke `recovers` | Mean of the slowest block, ms |
+|---|---|--:|--:|
+| The first alone | 1 to 20 | 3 | 1,378 |
+| The second alone | | 2 | 1,385 |
+| The second, with no putting off in the last 32 | | 1 | 1,369 |
+| Those two for all generations | | 1 | 1,374 |
+| **Both** | | 0 | 1,359 |
+| Neither | 21 to 40 | 2 | 1,437 |
+| **Both** | | 0 | 1,311 |
+
+We chose on seeds 1 to 20, which the tests play, so only the last two rows are a fair comparison. There `on-time` broke on six seeds, and now on none.
+
+`slow_machines_stop_relaying_…` had failed with a p95 of 1,505 ms at the healthy nodes, and had 1,427 with both rules. **That may be chance:** the eight other variants gave 1,440 to 1,478 on that one seed, and we did not trace its late blocks.
+The slow machines then sent 1.98 MB a block, where 2.10 are allowed and the other variants sent 1.1 to 1.7.
+
+## A majority of slow relays
+
+On seed 16 of [N4](bugs/n04-slow-relays-make-others-late.md), two of the three good nodes had block 1 after 1,308 and 1,352 ms. That is on time, but only 1,250 ms let a block leave the producer's window, so block 2 waited 523 ms for the slow relays.
+**A neighbour that has the whole block now counts until 1,500 ms.** The seed holds `on-time`. It now breaks `stable`, since nobody is told to wait, which is N4's known cost.
+
+Block 4 had been refused, and so lost a second, although block 3 was to leave the window 129 ms later. A forecast that knew this did not cure the seed by itself, and added nothing to the cure. It takes refusals away that `stable` may need, so we left it out.
+
+## A thirteenth peer for an early block
+
+A spammer had signed block 50 a minute early. A node that had never heard of it fetched it when its turn came, took itself for one that had been away, and claimed [the waiver](bugs/k09-more-than-twelve-peers.md) at once. Two full holders served it.
+**A node that has met no fault, and has a link of over a minute, now gives the holders with room a second first.** The spammer's long run has at most twelve peers again. We inferred the claim from the records, and did not log it.
+
+## A header before its publish
+
+On real processes, `a_packed_run_gives_the_table_of_where_the_time_went` found relays that had a header 11 ms before it was published.
+A trace was dated from when the socket was bound, but the mesh's clock started only after the node had synced its roster. **So the phases in earlier tables of real runs are too early** by that sync, which we did not measure there. The clients' times were right.

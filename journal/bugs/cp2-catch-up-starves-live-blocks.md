@@ -26,4 +26,4 @@ Holding a missed block's hash back while a live one passes cured one traced case
 
 **Still open.** Of seeds 1 to 20, the test's scenario breaks `recovers` on 5, `on-time` on 12 and `catch-up` on 2. With the compact format, `recovers` broke on 2 even before the producer's fix.
 Part of that is the plain cost of a block on 0.08 cores. With the disk kept, two late seeds still broke `on-time`, at 1.56 and 1.58 s, but held `recovers`. With [slack and its cures](../seeds-of-slack-and-lean.md#a-slow-node-that-catches-up), one seed of the 20 broke `recovers`, and none since they were reshuffled again.
-So `it_gets_them_on_time_on_other_seeds_too` holds seeds 4 to 20 to it. The bug counts as open, and no test shows it.
+So `it_gets_them_on_time_on_other_seeds_too` holds seeds 4 to 20 to it. Since [its socket's overflow is repaired at once](../seeds-of-reports.md#a-slow-nodes-socket-overflows), none of 40 seeds breaks it. The bug counts as open, and no test shows it.

@@ -38,6 +38,7 @@ So the good nodes had block 3 after 1,398 to 1,432 ms: on time, but after the 1,
 | No neighbour is served last for taking too much | `lean` on seed 53 falls from 1.56 to 1.36. Seeds 20 and 50 stay at 1.61 and 1.63, so they have another cause. |
 
 Neither is in 0.5.0. The first leaves the false cuts, and opens the window of overloaded meshes too, where `stable` was not measured. The second gives up a guard against greedy peers.
+0.6.0 has the first [for neighbours with the whole block](../seeds-of-reports.md#a-majority-of-slow-relays).
 
 A producer no longer [takes what it has dealt a first hop for greed](../seeds-of-the-compact-format.md), which had caused both breaches of `lean` among seeds 1 to 17.
 
