@@ -22,6 +22,7 @@ class Marathon(Operated):
     """Tiny blocks on short links, until every log has forgotten its beginning. One node follows, and one is away for 125 blocks."""
 
     nodes, honest, first_loss, FOLLOWER = 6, range(6), 0, 5
+    layout = {"has_tail": False}
 
     def __init__(self, bed, journal):
         super().__init__(bed, journal)
