@@ -37,6 +37,7 @@ class Recorded(Network):
 
     def __init__(self, binary: Path, folder: Path, kinds: list[str], *flags: object) -> None:
         self.binary, self.folder, self.roster = binary, folder, folder / "roster.toml"
+        self.producers = 1  # So none has a remote signer.
         self.host, self.processes = f"127.140.{random.randrange(256)}.1", {}
         self.honest, self.kinds = range(MEMBERS + 1), dict(enumerate(kinds, MEMBERS + 1))
         self.rows: list[Row] = []
@@ -53,7 +54,7 @@ class Recorded(Network):
             if node != FOLLOWER:
                 run(binary, "roster", "admit", "--roster", self.roster, "--stake", 0, entry)
         for node in [*self.honest, *self.kinds]:
-            text = 'key = "node.key"\nroster = "../roster.toml"\ndata_dir = "data"\napi_open = true\n'
+            text = 'key = "node.key"\nroster = "../roster.toml"\ndata_dir = "data"\napi_open = true\nretain_seconds = 0\n'
             text += f'listen = "{self.address(node)}"\napi = "{self.address(node)}"\n'
             if peer := {2: FOLLOWER, FOLLOWER: 2}.get(node):
                 text += run(binary, "keygen", "--existing", self.home(peer) / "node.key", "--pin", "--address", self.address(peer))

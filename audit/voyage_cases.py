@@ -128,6 +128,19 @@ def settings_last(scene: Scene) -> None:
     assert b"number = 5" in scene.final(0, "GET", "/v1/roster")[1]
 
 
+def past_switch_stays(scene: Scene) -> None:
+    """A switch that the chain has passed is not called off by one that is made just after a start."""
+    for host in scene.members:
+        scene.final(host.node, "PUT", "/v1/position", {"height": 3, "from": 1})
+    scene.final(0, "PUT", "/v1/highest-signed", {"height": 0})
+    assert scene.final(0, "PUT", "/v1/format", {"format": 1, "from_height": 2})[0] == 204
+    assert [scene.put(height) for height in (1, 2, 3)] == [202] * 3
+    scene.restart(0)
+    assert scene.final(0, "PUT", "/v1/format", {"format": 2, "from_height": 50})[0] == 204
+    plan = json.loads(scene.final(0, "GET", "/v1/format")[1])
+    assert plan["before"] == 1, plan
+
+
 def leaders_last(scene: Scene) -> None:
     first, second = scene.fleet.bed.keys[:2]
     for host in scene.members:
@@ -157,6 +170,7 @@ CASES: dict[Callable[[Scene], None], Plan] = {
     by_digest: dataclasses.replace(SMALL, members=7, followers=1),
     stale_follower: dataclasses.replace(SMALL, members=8, followers=1),
     settings_last: SMALL,
+    past_switch_stays: dataclasses.replace(SMALL, is_hosted=True),
     leaders_last: dataclasses.replace(SMALL, producers=2, names_leaders=True),
     falls_silent: SMALL,
 }

@@ -237,7 +237,10 @@ def formats(r: Record) -> Verdict:
         owner = (row["height"] - 1) % r.plan["producers"]
         switches = [switch for switch in r.of["switch"] if switch["node"] == owner]
         last = [{"format": 2, "disk": 1, "height": 1}, *(switch for switch in switches if switch["height"] <= row["height"])][-1]
-        replaced_at = min((switch["began"] for switch in switches if switch["height"] > row["height"]), default=math.inf)
+        # A node remembers one format before its last switch, so a block that waits through two switches may get either.
+        replaced_at, forgotten_at, *_ = [switch["began"] for switch in switches if switch["height"] > row["height"]] + [math.inf] * 2
+        if r.taken.get(row["height"], NEVER)["t"] > forgotten_at:
+            continue
         own = range(row["height"], last["height"] - 1, -r.plan["producers"])
         if r.disk(owner, row["t"])[1] == last["disk"] and any(r.taken.get(height, NEVER)["t"] < replaced_at for height in own):
             counts[row["format"]] += 1
