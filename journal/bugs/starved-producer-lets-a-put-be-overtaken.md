@@ -1,0 +1,16 @@
+# A starved producer lets a higher `PUT` overtake one that it has just refused
+
+**Status:** open. **Found by:** [the last check of 0.6.0](../final-check-0.6.md).
+
+**How it showed.** A client sent overlapping `PUT`s in order, and repeated each 503 after 50 ms. On `4050a0dd`, five heights of 253 in the voyage `hosted`, and 23 of 451 in `hurried-hosted`, got `busy` and then 410 `too_old`, at a producer that had not been struck.
+The machine's load was about 300 and 450 on 32 cores, and calls took up to 7 s. In one case height 138 was refused at 59.33 s and repeated at 59.40, while that producer's next height had been sent at 59.25 and was signed.
+Each 410 was true, and no signed block was lost. The heights stayed empty.
+
+**Cause.** Probably two, by reading `runtime/line.rs` of the transport. A call that is refused while no other has reached the packet thread keeps no place, though the next may be on its way.
+And a place lasts 1.5 s from the refusal, of which a starved node can use up all before the client has the answer.
+
+**Fix.** None. [The manual](../../docs/embedding.md#publish-a-block) says that a request which is overtaken may get 410.
+
+**Test.** The judge `in_order` of `audit/voyage_check.py`. It needs a starved machine.
+
+**Still open.** If no height may stay empty, wait for each block's 202 under `?confirm=false` before you send the next.
