@@ -121,3 +121,15 @@ A spammer had signed block 50 a minute early. A node that had never heard of it 
 
 On real processes, `a_packed_run_gives_the_table_of_where_the_time_went` found relays that had a header 11 ms before it was published.
 A trace was dated from when the socket was bound, but the mesh's clock started only after the node had synced its roster. **So the phases in earlier tables of real runs are too early** by that sync, which we did not measure there. The clients' times were right.
+
+## The baseline
+
+With these cures the suite's 216 runs show no regression: their p99 moved by +2.8 ± 2.2 ms, and the bytes received by −0.001 ± 0.001 blocks.
+The target is a little slower than the baseline, which is older than slack, lean and reports. We did not find out which change costs that.
+
+| Change in ms | p50 | p99 |
+|---|--:|--:|
+| 300 nodes, 16 seeds | +4.4 ± 1.5 | +14.2 ± 6.0 |
+| 100 nodes, 48 seeds | +5.9 ± 1.7 | +6.9 ± 3.3 |
+
+**So the baseline stays,** since a new one would hide that drift. Its median for `uneven-blocks` is now 149 ms too lenient, by a gain that we did not trace either.
