@@ -1,15 +1,15 @@
 # Benchmarks of 0.6.0
 
 **0.6.0 does less work than 0.5.0, and with CPU to spare it is no quicker.** The gain in time shows only [on crowded machines](full-size-0.6.md).
-0.6.0 is `4050a0dd`, which lacks the release's last fixes. 0.5.0 is `a8bd9de4`, and 0.1.0 is `b20fbf1`. [The manual](../docs/testing.md#benchmarks) has the methods. Nothing was tuned on these runs.
+0.6.0 is `4050a0dd`, which lacks the release's last fixes, and the later build is `464edfe8`, which has most of them. 0.5.0 is `a8bd9de4`, and 0.1.0 is `b20fbf1`. [The manual](../docs/testing.md#benchmarks) has the methods. Nothing was tuned on these runs.
 
 | Aim | Measured | |
 |---|---|---|
-| `devnet --nodes 40 --hostile 0.02` holds every promise | Three runs of three, real | met |
+| `devnet --nodes 40 --hostile 0.02` holds every promise | Six runs of six, real | met |
 | At most 18,500 datagrams and 1.25 times the block, among 300 | 18,200 and 1.20, simulated | met |
 | No defeat on a clean line | Three wins of three, real. One is by 3 ms, and its repetition would have lost by 9 | met, within the noise |
 | 0.75 of the tuned RaptorCast model's p99 at 30 % loss | 0.84, real. It was 0.86 | **missed** |
-| A relay takes 0.6 of the CPU of 0.5.0 | 0.72 with AVX2, real. These machines have no IFMA | **missed** |
+| A relay takes 0.6 of the CPU of 0.5.0 | 0.72 and 0.78 in two series with AVX2, real. These machines have no IFMA | **missed** |
 | 650 ms at p99 among 3,000, from Frankfurt | 681, simulated. 0.5.0 has 680 | **missed** |
 
 Each series had a fresh virtual machine of 32 AMD EPYC cores, so compare only within a series. Its host had other tenants.
@@ -30,19 +30,24 @@ Each cell has its three runs in order. The builds took turns, the older first.
 | 2 | Calm | 0.6.0 | 600†; 1,365†; 601 | 701†; 2,377†; 695 | 718†; 2,584†; 709 | 180†; 288†; 187 | 92†; 108†; 92 | 1.23†; 1.26†; 1.23 |
 | 3 | Calm | 0.1.0 | 616; 648; 637 | 677; 822; 706 | 689; 842; 722 | 370; 380; 370 | 81; 83; 81 | 1.32; 1.32; 1.33 |
 | 3 | Calm | 0.6.0 | 622; 612; 642 | 782; 690; 696 | 811; 702; 702 | 230; 204; 245 | 96; 93; 97 | 1.27; 1.23; 1.26 |
+| 4 | Calm | 0.5.0 | 596; 597; 609 | 688; 689; 705 | 702; 704; 743 | 258; 260; 262 | 80; 81; 81 | 1.28; 1.28; 1.29 |
+| 4 | Calm | Later build | 617; 610; 620 | 766; 694; 822 | 771; 704; 834 | 201; 193; 213 | 104; 92; 97 | 1.23; 1.25; 1.26 |
+| 4 | `--hostile 0.02` | Later build | 588; 599; 594 | 698; 743; 708 | 743; 807; 746 | 191; 211; 213 | 97; 104; 102 | 1.21; 1.22; 1.22 |
 
 In the second runs of series 2 both builds broke `on-time`, and 0.1.0 broke `footprint` too. One packet in a hundred was then over 203 and 70 ms late in the shaper. No other run broke a promise or a limit.
-The hostile runs have the built-in map. Memory rose by 13 MiB, and these runs do not show why.
+The hostile runs have the built-in map. Memory rose by 12 to 16 MiB, and these runs do not show why.
 
-`scripts/relay_cost.py`, with its 12 nodes and single datagrams, in series 1:
+`scripts/relay_cost.py`, with its 12 nodes and single datagrams, in series 1 and, in the last two rows, 4:
 
 | Version | Kernel | CPU a block, ms | Datagrams | Received | p99, ms |
 |---|---|---|---|---|---|
 | 0.5.0 | AVX2 | 253; 224; 279† | 21,582; 21,444; 20,761† | 1.31; 1.29; 1.27† | 710; 696; 713† |
 | 0.6.0 | AVX2 | 183; 174; 191 | 19,308; 19,444; 19,725 | 1.25; 1.26; 1.26 | 699; 696; 720 |
 | 0.6.0 | portable | 330; 361; 345 | 19,635; 19,653; 19,967 | 1.28; 1.29; 1.27 | 724; 745; 719 |
+| 0.5.0 | AVX2 | 243; 270; 240 | 21,053; 21,633; 20,491 | 1.29; 1.29; 1.26 | 703; 704; 744 |
+| Later build | AVX2 | 198; 181; 189 | 19,782; 19,725; 19,030 | 1.26; 1.27; 1.25 | 671; 703; 755 |
 
-Without the disturbed turn the ratio is 0.72 and 0.78. [The roofline](avx2-roofline.md) says what the kernels have left.
+The ratio of the medians is 0.72 in series 1, and 0.78 in series 4. [The roofline](avx2-roofline.md) says what the kernels have left.
 
 In series 3, streamed blocks took 792; 713; 729 ms at p99 from the start of the call, and received 1.26; 1.29; 1.30. Beside votes, blocks took 748; 731; 778.
 
@@ -89,6 +94,9 @@ The first attempt at 30 % loss, in series 2, as p50 / p99:
 
 So the five runs in which neither had a late shaper give Rhizome 0.84 to 0.91 of the tuned model's p99. It lost the sixth, in which the devnet warned of 30 ms.
 
+In series 4 the later build played the three loads without the rivals. Its p99 was 696; 786; 682 at 30 % loss, 331; 388; 341 on the clean line, and 344; 316; **502** under the fast leader.
+The devnet warned of a late shaper in the last two clean runs. The 502 was not traced.
+
 ### Where Rhizome's time goes
 
 Six more runs kept their traces. This is `rhizome explain` for the slowest node of each run's slowest block, and of its middle one, in ms.
@@ -131,7 +139,9 @@ All have `--hollow` and the measured map. Datagrams are those that the median re
 | 300, Frankfurt | 902 | 0.6.0 | 570 / 672 / 698 | 447 | 18,201 | 1.20 | 147 | 18% |  |
 | 300, Frankfurt | 903 | 0.5.0 | 570 / 665 / 685 | 453 | 21,162 | 1.29 | 183 | 36% |  |
 | 300, Frankfurt | 903 | 0.6.0 | 574 / 674 / 692 | 453 | 18,263 | 1.21 | 147 | 18% |  |
+| `fast-leader` | 4401 | 0.5.0 | 139 / 347 / 465 | 158 | 9,782 | 1.35 | 88 | 48% | `deadline` |
 | `fast-leader` | 4401 | 0.6.0 | 135 / 360 / 476 | 158 | 9,040 | 1.32 | 75 | 14% | `deadline` |
+| `many-proposers` | 4401 | 0.5.0 | 158 / 320 / 557 | 161 | 726 | 1.37 | 6 | 31% | `deadline` |
 | `many-proposers` | 4401 | 0.6.0 | 161 / 302 / 509 | 161 | 667 | 1.35 | 5 | 13% | `deadline` |
 | `big-block` | 4401 | 0.6.0 | 633 / 782 / 861 | 446 | 63,973 | 1.25 | 477 | 13% | `deadline` |
 | `cheap-half` | 4401 | 0.6.0 | 165 / 354 / 711 | 157 | 11,068 | 1.28 | 81 | 10% |  |
