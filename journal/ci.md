@@ -58,3 +58,15 @@ The simulator's profile is flat: no function has over 10 %. glibc's allocator ha
 Two more runs did not show the 15 minutes. One in a fresh clone shared the 32 cores at a load of 100 to 150, and was ended after 28 minutes with 800 of 1,901 tests done.
 In the other the tests alone took 25 minutes from a warm build, and some 340 core-minutes, for half of which the baseline had half of the cores. The baseline took 121 core-minutes, and not 80.
 The tail is a few long simulations that use half a core each while others run, above all `future_turns_at_the_target_load_*`. Its `hopper.toml` has 400 nodes, and takes about 13 minutes of one thread, so it needs more threads before 15 minutes are in reach.
+
+## Before 0.6.0
+
+A run took 1,232 s on the idle machine. Its tests took 1,099 s and 25,886 s of CPU, so their 24 cores were full. The baseline ended 225 s before them, and left the reserved cores empty.
+The release candidate's run took 1,377 s beside other work. [This patch](../prototypes/cheaper-ci.patch), against `cdc38cae`, has two changes that came too late for a whole run, and so are not in 0.6.0.
+
+| Change | Gain |
+|---|---|
+| mimalloc in `simulator`, `attacks` and `control_plane` | 6 and 9 % of the CPU in two tests, one run each, with old and new sharing a core. Other cures lay between the two builds. |
+| `nor_does_a_framer`, a tenth of the tests' CPU, runs in the idle time of every core | About 95 s, by calculation. |
+
+A release build plays a run in 18 % less CPU than the tests' build, which bounds what other compiler settings could gain.
