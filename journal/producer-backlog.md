@@ -30,7 +30,7 @@ This is from the real producer's trace and the machines' counters. The simulator
 | The same, after a longer absence | 0.3 s, simulated. A block's clock stands still while its node waits for a core. The waits of the first life held the second clock at zero, and the producer sat idle for 0.7 s. |
 | No parity in a backlog | **0.3 s for block 44, and as much for block 45 behind it.** The median relay needed 390 ms for the last tenth of block 44, and 100 for that of any other. The producer sent over 200 second copies. |
 | The witnesses | Block 42 was refused until 2.1 s after the restart: 0.3 s to start and link, 0.75 s to hear all 64, 0.5 s for each of [two more rounds](numbered-starts.md), and the client's pauses of 0.25 s. Those rounds guard against a second block at a height, so we left them. |
-| Blocks that share the cores | No. From block 42 on the tunnels were 70 to 82 % busy, as in a calm block, and each block began 0.1 to 0.2 s before the median relay had the last. |
+| Blocks that share the cores | No. From block 42 on the tunnels were 70 to 82 % busy, as in a calm block, and blocks 43 and 44 began only 0.2 and 0.4 s before the median relay had the last. |
 | Cold rates and trees | No. The uplink began at 290 Mbit/s, and the trees brought as much of block 42 as of a calm one. |
 
 ## The rules
@@ -69,6 +69,29 @@ One run each, with the producer down for 4.5 s, where the block took 1.44 s, or 
 - **Pushing the block unasked, with trust in the first hops:** 2.93 s.
 - **Reviving only a block whose ranks have stood still** for 300 ms or 1 s revived few nodes or none. Peers go on exchanging parts of incomplete generations for seconds.
 - **A window twice as narrow** among crowded relays changed nothing clear on two seeds.
+
+## The other faults, with these rules
+
+The build is `1ad98b49`. Two simulated runs in which no block is sent again, one calm and one with deaths, gave the same reports before and after the change.
+
+| Simulated, on five seeds that no trial had used | p99 at connected nodes, s | Late | Slowest catch-up, s |
+|---|---|--:|--:|
+| 24 of 49 are cut off for 20 s | 1.27, 1.23, 1.28, 1.30, 1.22 | 0 of 4,222 | 27 |
+| A sixth of 61 die | 1.33, 1.21, 1.26, 1.31, 1.20 | 0 of 2,070 | |
+| Kills, pauses and the cut together | 1.27, 1.33, 1.30, 1.37, 1.21 | 4 of 4,657 | 27 |
+
+No promise broke. Five other seeds of each on `a8caaca5` had p99s of 1.20 to 1.36 s, and in one a node took a [thirteenth peer](bugs/k09-more-than-twelve-peers.md).
+
+| Real processes, on four cores of a busy machine | |
+|---|---|
+| A filter drops large datagrams on one of two lines | 0 of 12 blocks are late |
+| Packets are overtaken by 60 ms | Relays receive 1.17 times the blocks, in 0.52 s at the median |
+| A node catches up on a disk of 100 requests a second | Live blocks take 0.95 s at the median, and 1.03 at worst |
+| Sixty slow readers | The validator waits up to 0.03 s |
+| A relay on two cores, MB/s: after a calm start | 118, 79, 93, 94, 87, 84, 67, 159 |
+| The same after a busy one, in turns | 89, 79, 68, 78, 78, 150, 153, 119 |
+
+The first four are one run each. The last two have medians of 90 and 84, but other work shared the cores, and three pairs of eight are under 0.8.
 
 ## What is left
 
