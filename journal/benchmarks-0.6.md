@@ -1,7 +1,7 @@
 # Benchmarks of 0.6.0
 
 **0.6.0 does less work than 0.5.0, and with CPU to spare it is no quicker.** The gain in time shows only [on crowded machines](full-size-0.6.md).
-0.6.0 is `4050a0dd`, which lacks the release's last fixes, and the later build is `464edfe8`, which has most of them. 0.5.0 is `a8bd9de4`, and 0.1.0 is `b20fbf1`. [The manual](../docs/testing.md#benchmarks) has the methods. Nothing was tuned on these runs.
+0.6.0 is `4050a0dd`, which lacks the release's last fixes, and the later builds `464edfe8` and `62b26451` have most of them. 0.5.0 is `a8bd9de4`, and 0.1.0 is `b20fbf1`. [The manual](../docs/testing.md#benchmarks) has the methods. Nothing was tuned on these runs.
 
 | Aim | Measured | |
 |---|---|---|
@@ -31,11 +31,20 @@ Each cell has its three runs in order. The builds took turns, the older first.
 | 3 | Calm | 0.1.0 | 616; 648; 637 | 677; 822; 706 | 689; 842; 722 | 370; 380; 370 | 81; 83; 81 | 1.32; 1.32; 1.33 |
 | 3 | Calm | 0.6.0 | 622; 612; 642 | 782; 690; 696 | 811; 702; 702 | 230; 204; 245 | 96; 93; 97 | 1.27; 1.23; 1.26 |
 | 4 | Calm | 0.5.0 | 596; 597; 609 | 688; 689; 705 | 702; 704; 743 | 258; 260; 262 | 80; 81; 81 | 1.28; 1.28; 1.29 |
-| 4 | Calm | Later build | 617; 610; 620 | 766; 694; 822 | 771; 704; 834 | 201; 193; 213 | 104; 92; 97 | 1.23; 1.25; 1.26 |
-| 4 | `--hostile 0.02` | Later build | 588; 599; 594 | 698; 743; 708 | 743; 807; 746 | 191; 211; 213 | 97; 104; 102 | 1.21; 1.22; 1.22 |
+| 4 | Calm | `464edfe8` | 617; 610; 620 | 766; 694; 822 | 771; 704; 834 | 201; 193; 213 | 104; 92; 97 | 1.23; 1.25; 1.26 |
+| 4 | `--hostile 0.02` | `464edfe8` | 588; 599; 594 | 698; 743; 708 | 743; 807; 746 | 191; 211; 213 | 97; 104; 102 | 1.21; 1.22; 1.22 |
 
 In the second runs of series 2 both builds broke `on-time`, and 0.1.0 broke `footprint` too. One packet in a hundred was then over 203 and 70 ms late in the shaper. No other run broke a promise or a limit.
 The hostile runs have the built-in map. Memory rose by 12 to 16 MiB, and these runs do not show why.
+
+Series 4 looked like a regression, so series 5 played seven more pairs of the calm load. The manual has its medians.
+
+| Version | p50, ms | p99 | CPU a block, ms | Memory, MiB | Received |
+|---|---|---|---|---|---|
+| 0.5.0 | 627; 638; 640; 623; 605; 645; 606 | 768; 781; 759; 713; 737; 759; 737 | 282; 279; 289; 260; 268; 284; 260 | 81 to 83 | 1.27 to 1.30 |
+| `62b26451` | 617; 632; 599; 605; 619; 618; 623 | 704; 743; 697; 730; 694; 726; 715 | 198; 221; 192; 193; 204; 214; 206 | 92 to 102 | 1.22 to 1.26 |
+
+Here 0.6.0 won six pairs of seven, but the devnet warned of a late shaper in the four slowest runs of 0.5.0. Over all 13 calm pairs it won 9, and the median p99s are 714 and 737. We claim no gain from that.
 
 `scripts/relay_cost.py`, with its 12 nodes and single datagrams, in series 1 and, in the last two rows, 4:
 
@@ -45,7 +54,7 @@ The hostile runs have the built-in map. Memory rose by 12 to 16 MiB, and these r
 | 0.6.0 | AVX2 | 183; 174; 191 | 19,308; 19,444; 19,725 | 1.25; 1.26; 1.26 | 699; 696; 720 |
 | 0.6.0 | portable | 330; 361; 345 | 19,635; 19,653; 19,967 | 1.28; 1.29; 1.27 | 724; 745; 719 |
 | 0.5.0 | AVX2 | 243; 270; 240 | 21,053; 21,633; 20,491 | 1.29; 1.29; 1.26 | 703; 704; 744 |
-| Later build | AVX2 | 198; 181; 189 | 19,782; 19,725; 19,030 | 1.26; 1.27; 1.25 | 671; 703; 755 |
+| `464edfe8` | AVX2 | 198; 181; 189 | 19,782; 19,725; 19,030 | 1.26; 1.27; 1.25 | 671; 703; 755 |
 
 The ratio of the medians is 0.72 in series 1, and 0.78 in series 4. [The roofline](avx2-roofline.md) says what the kernels have left.
 
@@ -94,7 +103,7 @@ The first attempt at 30 % loss, in series 2, as p50 / p99:
 
 So the five runs in which neither had a late shaper give Rhizome 0.84 to 0.91 of the tuned model's p99. It lost the sixth, in which the devnet warned of 30 ms.
 
-In series 4 the later build played the three loads without the rivals. Its p99 was 696; 786; 682 at 30 % loss, 331; 388; 341 on the clean line, and 344; 316; **502** under the fast leader.
+In series 4 `464edfe8` played the three loads without the rivals. Its p99 was 696; 786; 682 at 30 % loss, 331; 388; 341 on the clean line, and 344; 316; **502** under the fast leader.
 The devnet warned of a late shaper in the last two clean runs. The 502 was not traced.
 
 ### Where Rhizome's time goes
@@ -143,8 +152,11 @@ All have `--hollow` and the measured map. Datagrams are those that the median re
 | `fast-leader` | 4401 | 0.6.0 | 135 / 360 / 476 | 158 | 9,040 | 1.32 | 75 | 14% | `deadline` |
 | `many-proposers` | 4401 | 0.5.0 | 158 / 320 / 557 | 161 | 726 | 1.37 | 6 | 31% | `deadline` |
 | `many-proposers` | 4401 | 0.6.0 | 161 / 302 / 509 | 161 | 667 | 1.35 | 5 | 13% | `deadline` |
+| `big-block` | 4401 | 0.5.0 | 630 / 749 / 799 | 446 | 70,371 | 1.29 | 592 | 31% | `deadline` |
 | `big-block` | 4401 | 0.6.0 | 633 / 782 / 861 | 446 | 63,973 | 1.25 | 477 | 13% | `deadline` |
+| `cheap-half` | 4401 | 0.5.0 | 171 / 340 / 433 | 157 | 12,145 | 1.32 | 97 | 47% |  |
 | `cheap-half` | 4401 | 0.6.0 | 165 / 354 / 711 | 157 | 11,068 | 1.28 | 81 | 10% |  |
+| `beside-bbr` | 4401 | 0.5.0 | 272 / 737 / 745 | 179 | 18,145 | 1.31 | 169 | 44% | `polite` |
 | `beside-bbr` | 4401 | 0.6.0 | 285 / 656 / 669 | 179 | 17,476 | 1.33 | 140 | 14% | `polite` |
 | `ten-gigabit`, 32 MiB | 1 | 0.6.0 | 327 / 426 / 426 | 161 | 59,340 | 1.20 | 462 | 4% |  |
 | `ten-gigabit`, 32 MiB | 2 | 0.6.0 | 338 / 423 / 423 | 161 | 60,332 | 1.20 | 469 | 3% |  |
