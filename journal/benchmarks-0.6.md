@@ -44,7 +44,7 @@ Series 4 looked like a regression, so series 5 played seven more pairs of the ca
 | 0.5.0 | 627; 638; 640; 623; 605; 645; 606 | 768; 781; 759; 713; 737; 759; 737 | 282; 279; 289; 260; 268; 284; 260 | 81 to 83 | 1.27 to 1.30 |
 | `62b26451` | 617; 632; 599; 605; 619; 618; 623 | 704; 743; 697; 730; 694; 726; 715 | 198; 221; 192; 193; 204; 214; 206 | 92 to 102 | 1.22 to 1.26 |
 
-Here 0.6.0 won six pairs of seven, but the devnet warned of a late shaper in the four slowest runs of 0.5.0. Over all 13 calm pairs it won 9, and the median p99s are 714 and 737. We claim no gain from that.
+Here 0.6.0 won six pairs of seven, but the devnet warned of a late shaper in the four slowest runs of 0.5.0. Over all 13 calm pairs it won 8, and the median p99s are 714 and 737. We claim no gain from that.
 
 `scripts/relay_cost.py`, with its 12 nodes and single datagrams, in series 1 and, in the last two rows, 4:
 
