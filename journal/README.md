@@ -202,6 +202,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 |---|---|---|
 | [Where the time goes at full size](where-the-time-goes.md) | current | |
 | [The new data path at full size](full-size-0.6.md) | current | |
+| [The release at full size](full-size-release.md) | current | |
 | [The figures for sizing a node](sizing.md) | current | |
 | [A strained node is served early, and works in strides](strained-nodes.md) | current | |
 | [Trials towards a cheaper block](cheaper-blocks.md) | current | |

@@ -3,6 +3,8 @@
 **2,965 real nodes have a p99 of 1,740 ms, where 0.5.0 has 1,914 on the same machines. The promise is 1,500, and the limit 646. With faults the p99 is 1,733.**
 Machines that keep half of their time are on time, at 1,432 ms. The p99 belongs to the 5 % whose hosts take more, and the median to the tunnel's one thread.
 
+[The release has later runs](full-size-release.md). The phases below are too early, by the time that a node took to start.
+
 ## The questions for 500 machines
 
 1. What is the p99 of 3,000 real nodes now, against 0.5.0 on the same machines, and where does its time go?

@@ -99,3 +99,5 @@ The first four are one run each. The last two have medians of 90 and 84, but oth
   [A patch](../prototypes/resent-from-the-producer.patch), against `4027e107`, has that test, and lets them ask at once. The run then takes 1.53 s. But the next block took 2.7 to 3.4 s in four runs of thirteen, and we did not trace why.
 - The witnesses' rounds now decide when the backlog begins. While they last the mesh has time to spare.
 - [A backlog's blocks are late](bugs/k07-backlog-after-a-pause-is-late.md) for a client that puts each as soon as the last is signed. Each waits about 1 s for the one before, and then takes its own 1.1.
+
+**At full size the change showed no gain.** [The run](full-size-release.md#with-faults) had a backlog as slow as before or slower, beside the end of a partition.

@@ -53,7 +53,7 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | A sparse chain [says `busy` if its hosts name few of the heights that have blocks](x02-unnamed-blocks-compete-for-places.md). | Give every such height as a position. |
 | If over 127 of over 254 producers have a `last_height`, [a handover](x01-changing-producers-stops-the-chain.md) may delay or stop nodes that have no position. | Delete the retired entries first. |
 | [A member that syncs from genesis](u10-sync-from-genesis.md) gets no link from just any member of a large roster. | Take its pins from `Pin::likeliest`. |
-| `catch-up`: [many empty nodes beside few holders](c03-catch-up-from-few-holders.md) may take over 60 s [on busy machines](../starved-catch-up.md), or while the only holder goes on producing. | Restart few empty nodes at a time. |
+| `catch-up`: [many empty nodes beside few holders](c03-catch-up-from-few-holders.md) may take over 60 s [on busy machines](../starved-catch-up.md), or while the only holder goes on producing. So may [a node that has no CPU to spare](slow-machine-starves-old-blocks.md). | Restart few empty nodes at a time, and give each its cores. |
 | `by-hash`: a far block may take over 3 s [if it is large](far-large-block-is-late-by-hash.md), [beside hostile members](c21-false-offers-hide-a-holder.md), or [for a follower that asks for over twelve](o08-follower-denies-a-block.md). So may any block [amid some 500 requests for absent hashes](f04-absent-hashes-delay-a-block.md). | Ask again after a 503, or pin a node that keeps old blocks. |
 | A large block that is put again [may be late at nodes that have just restarted](k11-producer-is-refused-after-a-restart.md). | Nothing: it comes by catch-up. |
 | Relays that are given no position [get blocks late while too few producers are up](e01-relays-stall-without-keepers.md), and stop if most witnesses have none. One of two is too few. | Give them the position or a clock, or widen the horizon. |
@@ -67,7 +67,7 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | What you see | What to do |
 |---|---|
 | A third of the members, even with no stake, [can keep a new network from starting](co10-members-without-stake-stop-a-founding.md). | Found it without them, and admit them later. |
-| `cut-off`: [bad pieces that are never used can go unseen](m11-bad-pieces-go-unseen.md), and [a crash can give a polluter another batch](crash-before-a-ban-is-synced.md). On a busy machine [one was once served 27 ms too long](b93-polluter-is-served-late.md). | Nothing. None is used or passed on. |
+| `cut-off`: [bad pieces that are never used can go unseen](m11-bad-pieces-go-unseen.md), and [a crash can give a polluter another batch](crash-before-a-ban-is-synced.md). On busy machines [one can be served up to about 100 ms too long](b93-polluter-is-served-late.md). | Nothing. None is used or passed on. |
 | A member beside the producer that sends undecodable pieces, or several that lie about everything, [add about 200 ms to the p99](attackers-cost-over-a-quarter.md). | Nothing. Blocks stay on time. |
 | [Copies of session keys](admitted-session-keys-not-wiped.md) may stay on the stack. | Turn core dumps and swap off. |
 | [Cloned nodes repeat nonces, and some keys live long](b70-limits-of-the-link-keys.md). [A remote signer](b71-what-a-remote-signer-does-not-guard.md) does not guard against a stolen key file, or whoever reaches its socket. [The cryptography is unaudited](b61-curve-code-is-unaudited.md). | Never run two copies of a memory snapshot, and guard the socket. |
@@ -99,6 +99,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 
 | Bug | Found by |
 |---|---|
+| [A slow machine can lack old blocks for over a minute](slow-machine-starves-old-blocks.md) | the run at full size |
 | [A25. Two floods at once draw over 13 Mbit/s of replies](a25-two-floods-draw-more-replies.md) | a reader of the promises, by calculation |
 | [A flattener, or three liars, add over a quarter to the p99](attackers-cost-over-a-quarter.md) | a developer, who played [the attackers on fresh seeds](../hostile-peers.md#the-attackers-that-spend-on-fresh-seeds) |
 | [B100. Nodes have received over 1.4 times the blocks in six other settings](b100-other-breaches-of-lean.md) | a reading of the journal |

@@ -9,6 +9,8 @@ The 32 ms of mix 9300039 were [the checker's own error](k12-lab-raises-false-ala
 
 **Fix.** None was tried.
 
-**Test.** None, since it did not repeat: `cut-off` held in all of 36 simulated runs of seven nodes beside a polluter, in which the relays, or all nodes, shared 0.02 to 1 core.
+**Test.** None, since it did not repeat in simulation: `cut-off` held in all of 36 simulated runs of seven nodes beside a polluter, in which the relays, or all nodes, shared 0.02 to 1 core.
 
 **Cost.** None.
+
+**At full size.** [Five of eight runs](../full-size-release.md#the-runs) of 2,965 real nodes showed it, at up to four nodes each: by 2 to 82 ms in 0.6.0, and 15 to 138 in 0.5.0. The five nodes that we looked up were on machines whose hosts took 1 to 44 %, so a slow relay is not the whole cause.

@@ -44,4 +44,4 @@ After a partition, [catching up takes the cores](../starved-catch-up.md) that li
 On the first seed the last block was late while 48 nodes lost 70 % of their time to late timers, and up to seven blocks came at once: catch-up still takes the cores.
 The waits of 6 to 10 s are of blocks that were published during the partition. On seed 8104 the cut-off nodes had block 8 after 30 s, by catch-up, and the checker counts 10.
 By those times the client had put it again after the heal, which is [K11](k11-producer-is-refused-after-a-restart.md)'s open case.
-The checker no longer takes such a call for the publish. [The slack](../slack.md) and [strain](../slow-machines.md) cure the rest in simulation, behind a switch.
+The checker no longer takes such a call for the publish. [The slack](../slack.md) and [strain](../slow-machines.md) cure the rest in simulation. [At full size](../full-size-release.md) real nodes are still late.
