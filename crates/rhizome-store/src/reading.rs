@@ -70,7 +70,7 @@ impl Store {
         ledger.own(height).map(Header::name)
     }
 
-    /// The blocks that count as sound, although the folder shows no whole file of theirs. This is only a
+    /// The blocks that count as held, although the folder shows no whole file of theirs. This is only a
     /// hint, since the listing may fail or be overtaken: a read decides.
     pub fn vanished(&self) -> Vec<BlockName> {
         let stored = Vec::from_iter(self.ledger().stored().cloned());
@@ -85,7 +85,7 @@ impl Store {
             let lacks = |file| lengths.get(&file).is_none_or(|&len| len <= header.size as u64);
             match self.condition(header.name()) {
                 Some(condition) => {
-                    condition == Condition::Sound && lacks(blocks::file_name(header.height))
+                    condition != Condition::Damaged && lacks(blocks::file_name(header.height))
                 }
                 None => lacks(blocks::rival_file_name(header.name())),
             }

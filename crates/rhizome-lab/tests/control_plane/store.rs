@@ -304,8 +304,9 @@ impl Process<'_> {
         let (ledger, to_read) = (&disk.ledger, store.to_read.get_mut());
         if *now >= store.list_at {
             store.list_at = *now + LIST_EVERY;
-            let has_vanished =
-                |name: &BlockName| !disk.has_file(*name) && !store.unsound.contains_key(name);
+            let has_vanished = |name: &BlockName| {
+                !disk.has_file(*name) && store.unsound.get(name) != Some(&Condition::Damaged)
+            };
             to_read.extend(
                 delivered(ledger).chain(ledger.rivals()).map(Header::name).filter(has_vanished),
             );

@@ -188,6 +188,17 @@ fn damage_to_both_copies_inside_the_last_batch_spares_the_rest_of_it() {
 }
 
 #[test]
+fn the_folder_shows_a_vanished_file_before_its_first_read() {
+    let (disk, _) = delivered([1, 2]);
+    let store = open(&disk);
+    assert_eq!(store.vanished(), []);
+    disk.tamper("blocks/1", Vec::clear);
+    assert_eq!(store.vanished(), [TestBlock::at(1).header.name()]);
+    assert!(store.read(1).is_err());
+    assert_eq!(store.vanished(), []);
+}
+
+#[test]
 fn a_block_is_sound_only_once_it_has_been_written_or_read_since_the_start() {
     let (disk, store) = delivered([1]);
     let name = TestBlock::at(1).header.name();

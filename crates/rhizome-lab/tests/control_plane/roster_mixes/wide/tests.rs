@@ -74,6 +74,12 @@ fn a_node_that_restarts_without_its_files_is_not_ready_before_it_has_them() {
     assert!(!findings.breaches.contains_key(&Breach::ReadyWithoutFile), "found ReadyWithoutFile");
 }
 
+#[test]
+fn nor_is_one_that_loses_them_just_after_its_start() {
+    let findings = play([Plot::wide(224_005)].into_iter(), None);
+    assert!(!findings.breaches.contains_key(&Breach::ReadyWithoutFile), "found ReadyWithoutFile");
+}
+
 /// Plays histories that suit a breach until one has it. A history changes with the node's timing, so no seed is relied on.
 fn assert_never(breach: Breach, kind: Kind, troubles: &[Trouble]) {
     let plot = |seed| Plot {
