@@ -36,8 +36,10 @@ One for D1 handed a header over only where the gate had none, which would have l
 | 220,942 to 221,253 | `9fd09a6e`, with the compact format and vouchers | 39,276 | 221,055, by [a ninth cause](#a-ninth-cause), which has since been cured |
 | 221,254 to 222,133 | `232677db`; 280 of them with young blocks kept | 129,259 | 221,542, by [a tenth cause](#a-tenth-cause), which has since been cured |
 | 222,134 to 222,193 | `c589b307` and the change of `f54cf781`; 40 with young blocks kept | 11,039 | None of 60 |
+| 222,194 to 223,573 | `4050a0dd`; 680 with young blocks kept | 194,912 | 222,555, 223,395 and 223,540 |
+| 223,574 to 224,999 | `a8caaca5`; 720 with young blocks kept | 195,168 | 224,005 and 224,798 |
 
-A history took 3.7 s of CPU on a crowded machine, so 5,000 need about five core-hours. **Only 2,194 have been played,** since the machine had no time to spare. Two of the last 1,252 stalled, each by a new cause. So further causes are likely.
+A history takes about 4 s of CPU on a crowded machine. **Seven of the 5,000 from 220,000 on failed, and none lost a block.** [The release's checks](release-0.6.md#the-wide-histories) have the last five. Each had a cause of its own, so further causes are likely.
 
 ## A ninth cause
 

@@ -24,6 +24,7 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 |---|---|
 | After two restarts while a third witness is away, [a block that the judges refuse can hold the true leader's up](kd6-second-heir-keeps-a-stray.md) until its first `PUT` has ended in `unconfirmed`. | Put it again. |
 | If all witnesses lose the files of a disputed height's confirmed block, [nodes say "ready" without it](losers-header-outlasts-lost-copies.md). | Ask for it by hash. |
+| A node that loses files while its reads fail [can say "ready" without them](failed-reads-hide-lost-files.md). | Ask for the block. |
 | Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
 | [A node that is cut off says "ready" for up to 5 s](b19-ready-outlasts-a-cut.md), without the blocks that are confirmed meanwhile. | Ask for the block, since each 404 is checked afresh. |
 | [A height that you give too low](b24-false-word-frees-a-height.md), to a producer, a signer or a refounding, can get a second block. So can one whose producer loses its disk while its signer has a record from just before that block. | Give a higher one if you are unsure, and never restore a signer's record. |
@@ -40,6 +41,8 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | [`status` can stay degraded](nc4-status-stays-degraded.md) at a sound node, which holds a recipe up. | Read its reason. |
 | A disowned height [gets "ask again" until this node prunes it](b59-ask-again-for-ever.md). | Ask by hash. |
 | [Two of three witnesses stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md), until the third is back. | Have four witnesses. |
+| With `retain_seconds = 0`, a member that missed a burst [can stay unready on an idle chain](unentered-blocks-find-no-place.md). | Keep the default. |
+| A follower [can stay unready behind one pin with a shorter window](follower-lacks-what-its-pin-inherited.md). | No remedy has been tried. |
 | [A chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md) if the new term begins over 16 of its usual steps after the last block, and beyond the horizon. | Lower the old key's `last_height` to its last block. |
 
 ### Blocks that do not come, or come slowly
@@ -95,7 +98,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each. Findings that are one bug share a file.
 
-## Open (36)
+## Open (39)
 
 | Bug | Found by |
 |---|---|
@@ -118,7 +121,9 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [B93. A node served a polluter for 27 ms too long](b93-polluter-is-served-late.md) | the project, in [a run of 1,499 real nodes](../three-thousand.md) of 0.3.0 |
 | [CO10. Two members with no stake keep a new network from starting](co10-members-without-stake-stop-a-founding.md) | an outside tester of the core |
 | [A crash before a ban is synced gives the peer another batch](crash-before-a-ban-is-synced.md) | outside review |
+| [A node is ready without a lost file if its reads fail just then](failed-reads-hide-lost-files.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [A large block from a far holder takes over 3 s by hash](far-large-block-is-late-by-hash.md) | measuring the fix of [C21](c21-false-offers-hide-a-holder.md) |
+| [A follower stays unready for blocks below its only pin's window](follower-lacks-what-its-pin-inherited.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [G6. After a handover, an emptied witness with over two thirds never returns](g6-large-witness-never-returns.md) | the outside tester of quorums |
 | [G7. Two of three stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md) | the outside tester of quorums |
 | [K7. The backlog after a pause or a crash is late](k07-backlog-after-a-pause-is-late.md) | outside review |
@@ -135,6 +140,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A fast chain that returns to witnesses can be `busy` for a minute](return-to-witnesses-is-busy.md) | a tester of the host's finality |
 | [A narrow open follower is flooded when it restarts](restarted-open-followers-are-flooded.md) | a developer, among 10,000 simulated followers |
 | [A starved producer lets a higher `PUT` overtake one that it has just refused](starved-producer-lets-a-put-be-overtaken.md) | the last check of 0.6.0 |
+| [A member that keeps no blocks by time stays unready after a burst](unentered-blocks-find-no-place.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 
 ## Partly fixed (51)
@@ -209,7 +215,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 
-## Fixed (502)
+## Fixed (503)
 
 | Bug | Found by |
 |---|---|
@@ -673,6 +679,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [U37. A repeated `PUT` of a block that the witnesses have pruned says `unconfirmed` for ever](u37-pruned-block-stays-unconfirmed.md) | a tester of the clients |
 | [U38. Beside one lying neighbour, heights outside the chain say `fetching`](u38-liar-keeps-a-height-fetching.md) | a tester of the clients |
 | [A change is made in spite of an unknown option](unknown-options-are-ignored.md) | the outside tester of other projects' faults |
+| [A node that loses files just after its start is ready without them](unread-file-vanishes.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [The documents do not say that an unread stream is closed](unread-stream-is-closed-unsaid.md) | a developer |
 | [An unreadable file `skips` stops the start](unreadable-skips-stop-the-start.md) | an audit of the promises |
 | [A block that never reached the log is answered with `in_doubt`](unsigned-block-is-in-doubt.md) | `nodes_whose_logs_are_replaced_by_copies_confirm_nothing`, which failed once in seven runs |
