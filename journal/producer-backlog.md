@@ -1,7 +1,7 @@
 # A producer's backlog after a crash
 
 **A block that is sent again gets a new life and a new clock, and a backlog among crowded relays keeps its parity.** In simulation the half-sent block now needs at most 1.7 s from the restart, where it needed up to 4.2.
-**The blocks behind it still take over 2 s by their client's clock.** The first waits for the witnesses, and each of the others for the block before it. No real machines have run these rules yet.
+**The blocks behind it still take over 2 s by their client's clock.** The first waits for the witnesses, and each of the others for the block before it. At full size these rules showed no gain.
 
 ## The problem
 

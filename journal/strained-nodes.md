@@ -2,7 +2,7 @@
 
 **A node that is much slower than its fellows now asks for its generations as early as a relay does. Beside a hog that takes 85 ms off 1,520, and costs the others up to 20 ms and 450 datagrams.**
 The switch `strides` takes off another 35 to 60 ms. Fewer frames, other bursts and hints to the scheduler gained nothing.
-**No whole run has shown a gain at the p99,** and neither change has run at full size.
+**No whole run on 24 machines has shown a gain at the p99.** Both changes are now the default, and [have run at full size](full-size-release.md).
 
 ## The question for 24 machines
 
