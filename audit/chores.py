@@ -192,7 +192,7 @@ class Terms(Operated):
 
     AWAY, POLLUTER = 7, 9
     TERMS = {0: (1, 14), 1: (15, 34), 2: (25, 1 << 40)}
-    nodes, honest, hostile, layout, first_loss = 10, range(9), [POLLUTER], {"producers": 3}, 0.1
+    nodes, honest, hostile, layout, first_loss = 10, range(9), [POLLUTER], {"producers": 3, "has_tail": False}, 0.1
     lab_peers = {POLLUTER: ["--kind", "polluter"]}
 
     def __init__(self, bed, journal):

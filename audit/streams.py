@@ -217,7 +217,7 @@ def main(binary: Path, out: Path, producers: int) -> bool:
     out.mkdir(parents=True)
     journal = Journal(out / "record.jsonl")
     with tempfile.TemporaryDirectory() as disk:
-        bed = Testbed(binary, [Path(disk)], out, journal, Streams.nodes, {}, producers=producers, trusted=producers > 1)
+        bed = Testbed(binary, [Path(disk)], out, journal, Streams.nodes, {}, producers=producers, trusted=producers > 1, has_tail=False)
         with closing(bed):
             Streams(bed, journal, producers).play()
     return stream_check.main(out)

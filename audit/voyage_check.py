@@ -65,9 +65,9 @@ class Record:
         return bisect.bisect(self.made_at, t)
 
     def must_be_kept(self, height: int, t: float) -> bool:
-        """Whether the block is among the newest 128, or younger than `retain_seconds` and within the limit on bytes."""
+        """Whether the block is among the newest 128, or younger than `retain_seconds` and within the bytes of a window of 8 MiB blocks."""
         newest, is_young = self.newest(t), t - self.blocks[height]["t"] < self.plan["retain_seconds"] - 1
-        return bool(height > newest - 128 or is_young and self.bytes_up_to[newest] - self.bytes_up_to[height - 1] < 150 << 23)
+        return bool(height > newest - 128 or is_young and self.bytes_up_to[newest] - self.bytes_up_to[height - 1] <= 128 << 23)
 
     def is_left_alone(self, node: int, start: float, end: float) -> bool:
         last = [act["is"] for act in self.acts[node] if act["t"] <= start][-1:]

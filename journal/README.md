@@ -229,7 +229,8 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Baselines](baselines.md) | current | [of 0.6.0](benchmarks-0.6.md) |
 | [Benchmarks of 0.6.0](benchmarks-0.6.md) | current | |
 | [What the fixes of 0.5.0 cost](cost-of-0.5.md) | current | |
-| [The last check of 0.5.0](final-check-0.5.md) | current | |
+| [The last check of 0.6.0](final-check-0.6.md) | current | |
+| [The last check of 0.5.0](final-check-0.5.md) | history | [of 0.6.0](final-check-0.6.md) |
 | [Installing, upgrading and timing 0.6.0](release-0.6.md) | current | |
 | [An outside check of the cures](outside-check-of-the-cures.md) | current | |
 | [Tuning](tuning.md) | history | [regressions](regressions.md) |

@@ -159,3 +159,18 @@ Seven wait for a pruning that young blocks now put off, and got `retain_seconds 
 A reader who wrote neither change finds both stricter, since each used to pass only by a breach.
 
 Two cures of the same hour are narrower than their causes may be: `is_among_slow_lines` acts only below 100 members, and `UNLUCKY_MANIFESTS` only for a peer that searches. Neither was tried on real processes.
+
+## The last reading
+
+The tester of [the last check](final-check-0.6.md), a model that wrote none of the product, read the changes of tests from `607d7332` to the release. **No fault test was replaced, and no seed, workload or limit of one was changed.**
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_block_leaves_the_window_after_its_turn_only_if_*`, a unit test of `spread.rs` | A neighbour that has all of a block is on time at 1,500 ms and not at 1,600. The old bounds were 1,200 and 1,300. | As strict. The old test was right for the old rule, and that rule was changed on purpose. Both sides of the new bound are pinned as closely, and a new test keeps the old bounds for a neighbour that lacks the last part. |
+| A resent block reaches the last relay within 1.5 s of its producer's restart | It failed at 1.71 s, and never landed. | Nothing was replaced, and [the miss is recorded](producer-backlog.md). The new `a_block_that_a_crash_cut_short_*` allows 2 s in another case, so it does not show the 1.5 s. |
+| The control plane's model of the reader, in `store.rs` (`6228cb8f`) | It notices an unread block's vanished file, as `Store::vanished` now does. | True to the product: both skip only blocks that are known to be damaged. No assertion changed, and two tests are new. The change in the product adds only hints, which a read decides. |
+| The tests of reports, and the rolling upgrade | They no longer set a switch, which is now the default. The switch's own unit test is deleted with it. | Mechanical. |
+| The fuzz targets | More formats and inputs | Stricter for `piece.rs`, which was read whole. Of the others only the removed lines were read, and none was an assertion. |
+
+That tester also changed the audit itself, and **nobody has read those changes**. `storm`, `turns`, `turnsuntold`, the tempests, `marathon`, `census`, `clocks`, `terms`, `streams.py` and `extremes.py` now set `retain_seconds = 0`, since they wait for a pruning or count files.
+`storm`, `terms` and `streams.py` failed without that, and the others were not tried. `trusting` takes the 202 that its hostile producer now gets. The voyages play the default retention.

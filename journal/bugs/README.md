@@ -38,6 +38,7 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | [A witness with over two thirds of the stake that loses its disk](g6-large-witness-never-returns.md) never takes office again, and nothing is confirmed. | Refound. |
 | A start that disowns blocks of 0.3.0, or of 0.4.0 after a repeated `PUT`, [marks them as abandoned](mc6-confirmed-blocks-are-marked-abandoned.md), and their producer may then sign nothing. | Delete the marks, as `status` says. |
 | A fast chain that goes back from the host's finality to witnesses [can get `busy` for a minute](return-to-witnesses-is-busy.md). | Keep putting the block. |
+| A producer that has lost its disk [can get `busy` for 10 to 20 s](emptied-producer-is-busy.md) while it fetches its old blocks. | Keep putting the block. |
 | [`status` can stay degraded](nc4-status-stays-degraded.md) at a sound node, which holds a recipe up. | Read its reason. |
 | A disowned height [gets "ask again" until this node prunes it](b59-ask-again-for-ever.md). | Ask by hash. |
 | [Two of three witnesses stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md), until the third is back. | Have four witnesses. |
@@ -98,7 +99,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each. Findings that are one bug share a file.
 
-## Open (39)
+## Open (40)
 
 | Bug | Found by |
 |---|---|
@@ -121,6 +122,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [B93. A node served a polluter for 27 ms too long](b93-polluter-is-served-late.md) | the project, in [a run of 1,499 real nodes](../three-thousand.md) of 0.3.0 |
 | [CO10. Two members with no stake keep a new network from starting](co10-members-without-stake-stop-a-founding.md) | an outside tester of the core |
 | [A crash before a ban is synced gives the peer another batch](crash-before-a-ban-is-synced.md) | outside review |
+| [A producer that has lost its disk can be `busy` while it fetches its old blocks](emptied-producer-is-busy.md) | the last check of 0.6.0 |
 | [A node is ready without a lost file if its reads fail just then](failed-reads-hide-lost-files.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [A large block from a far holder takes over 3 s by hash](far-large-block-is-late-by-hash.md) | measuring the fix of [C21](c21-false-offers-hide-a-holder.md) |
 | [A follower stays unready for blocks below its only pin's window](follower-lacks-what-its-pin-inherited.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
