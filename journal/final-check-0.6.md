@@ -2,6 +2,7 @@
 
 A tester who wrote none of the product judged records of real nodes under faults against [Q1 to Q312](../audit/promises.md). The tester is a model, and so are its verdicts' labels.
 They ran on `1ad98b49`, each programme once, or on two seeds. One change of the product came later: `6228cb8f`, which notices vanished files sooner.
+With it, on `01720cb6`, only the soak of `power.py` and the voyages `hurried` and `opened` were played again. Q299 broke there, and nothing else.
 
 **No record had wrong bytes, a second delivery, two 201s, a lost confirmed block, a false 404, or a "ready" that broke its definition.** 136 promises held, 9 broke and 167 were not checked.
 "Held" is of these runs only, with at most 14 nodes and mostly small blocks. [The known issues](bugs/README.md#known-issues) break some of those promises in cases that were not played, such as Q13, Q38, Q46 and Q158.
@@ -14,7 +15,7 @@ The runs shared 12 of 32 cores with other work. The load was 40 to 160 for most,
 |---|---|
 | 4, 128, 147 | `faults`: 66 of 760 deliveries were late. Twelve took 10.6 s, behind [an emptied producer that was `busy`](bugs/emptied-producer-is-busy.md), which is **new**. The others that we saw took up to 2.4 s, while the host stole 22 % of the cores' time. |
 | 133 | That same bug in `hurried-hosted`, and one block of 1.63 s in `faults` |
-| 299 | **New:** [a starved producer lets a `PUT` be overtaken](bugs/starved-producer-lets-a-put-be-overtaken.md). It showed twice on this commit, and only at a load of over 230. |
+| 299 | **New:** [a `PUT` that got `busy` is overtaken](bugs/refused-put-is-overtaken.md), and its height stays empty. That hit two heights in `hosted`, and two in `hurried` on `01720cb6`. |
 | 134 | `faults`: two uplinks dropped 12 % in the calm part, under that same theft. |
 | 135 | `faults`: one node had 13 peers for one block. We did not confirm that this is [K9](bugs/k09-more-than-twelve-peers.md). |
 | 117 | `chores`: [NA4](bugs/na4-cancelled-block-goes-on-from-its-producer.md) |
@@ -55,7 +56,7 @@ Those need many nodes, drawn seats, shaped lines, hostile producers, a Rust prog
 | `torrent` | The 149th newest block of 8 MiB was pruned while young. | The judge had left the manifests out of the limit on bytes. It now demands the manual's one window, and the same record passes. |
 | `returns` | `caught_up`: ready for 4.3 s after a cut | That judge allows 2 s, and the guarantees 5: [B19](bugs/b19-ready-outlasts-a-cut.md). |
 | `faults` | Other bytes for an old height got 409, and not 410. | The answer named another block there, so it was true. |
-| `terms`, `streams.py` | They waited in vain for a pruning. | Young blocks put it off. Both [now prune by count](second-reading-0.6.md#the-last-reading), and were played again. |
+| `terms`, `streams.py` | They waited in vain for a pruning. | Young blocks put it off. Both [now prune by count](second-reading-0.6.md#the-last-reading), and then passed. |
 
 ## On the build before
 

@@ -15,7 +15,7 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | On a line of several Gbit/s, [a node with too little CPU for the load](fast-line-outruns-a-slow-node.md) may lack a block until the load ends, or until the window has passed it. | Give it four cores, and raise `retain_blocks`. |
 | A follower [gets gaps if its pins refuse over a block a second](mb8-follower-lacks-older-refused-blocks.md), and may for refused blocks below the newest 64 if the chain skips heights. | Pin a member that has no judge. |
 | On a fast chain, a node that is short of CPU has had gaps [after a lost disk](cp4-starved-follower-gives-up-blocks.md), [a pause](cp3-links-time-out-in-own-socket.md) or [hiccups](me3-hiccups-slow-down-catch-up.md). Keeping blocks by time cured that in the simulator, and is untried on real processes. | Give it cores of its own, and raise `retain_seconds`. |
-| A producer that is short of CPU can [let a `PUT` overtake a lower one](starved-producer-lets-a-put-be-overtaken.md), whose height then stays empty. | Wait for a 202 under `?confirm=false` before the next. |
+| A producer can [let a `PUT` overtake a lower one that got `busy`](refused-put-is-overtaken.md), whose height then stays empty. | Wait for a 202 under `?confirm=false` before the next. |
 | [A confirmed block may be forgotten](b11-upgrade-without-directories.md) if most nodes upgrade or roll back with empty directories. | Keep the directories, and put the `genesis` line in the roster. |
 
 ### Wrong answers
@@ -99,7 +99,7 @@ Later tests: O operating, R returning nodes, V the promises again, W witnesses, 
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each. Findings that are one bug share a file.
 
-## Open (40)
+## Open (41)
 
 | Bug | Found by |
 |---|---|
@@ -141,7 +141,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
 | [A fast chain that returns to witnesses can be `busy` for a minute](return-to-witnesses-is-busy.md) | a tester of the host's finality |
 | [A narrow open follower is flooded when it restarts](restarted-open-followers-are-flooded.md) | a developer, among 10,000 simulated followers |
-| [A starved producer lets a higher `PUT` overtake one that it has just refused](starved-producer-lets-a-put-be-overtaken.md) | the last check of 0.6.0 |
+| [A producer lets a higher `PUT` overtake one that it has just refused](refused-put-is-overtaken.md) | the last check of 0.6.0 |
 | [A member that keeps no blocks by time stays unready after a burst](unentered-blocks-find-no-place.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 

@@ -1,16 +1,17 @@
-# A starved producer lets a higher `PUT` overtake one that it has just refused
+# A producer lets a higher `PUT` overtake one that it has just refused
 
 **Status:** open. **Found by:** [the last check of 0.6.0](../final-check-0.6.md).
 
 **How it showed.** A client sent overlapping `PUT`s in order, and repeated each 503 after 50 ms. On `4050a0dd`, five heights of 253 in the voyage `hosted`, and 23 of 451 in `hurried-hosted`, got `busy` and then 410 `too_old`, at a producer that had not been struck.
 The machine's load was about 300 and 450 on 32 cores, and calls took up to 7 s. In one case height 138 was refused at 59.33 s and repeated at 59.40, while that producer's next height had been sent at 59.25 and was signed.
+It needs no starvation. In `hurried` with seed 13 on `01720cb6`, height 1166 got `busy` within 10 ms while two earlier calls awaited their 201s. 1167 was sent 30 ms later and signed, and the repeat of 1166 got 410. That happened twice in 2,574 heights.
 Each 410 was true, and no signed block was lost. The heights stayed empty.
 
-**Cause.** Probably two, by reading `runtime/line.rs` of the transport. A call that is refused while no other has reached the packet thread keeps no place, though the next may be on its way.
+**Cause.** Probably two, by reading `runtime/line.rs` of the transport. A refused call keeps its place only if calls have lately overlapped at the packet thread, and those that only await confirmation do not count.
 And a place lasts 1.5 s from the refusal, of which a starved node can use up all before the client has the answer.
 
 **Fix.** None. [The manual](../../docs/embedding.md#publish-a-block) says that a request which is overtaken may get 410.
 
-**Test.** The judge `in_order` of `audit/voyage_check.py`. It needs a starved machine.
+**Test.** The judge `in_order` of `audit/voyage_check.py`. It shows this only in some runs.
 
 **Still open.** If no height may stay empty, wait for each block's 202 under `?confirm=false` before you send the next.
