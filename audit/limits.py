@@ -53,7 +53,7 @@ class Clocks(Operated):
 
     SLOT, HEIGHTS, RUSHER, STEPPED = 0.5, 190, 3, 7
     SKEWS = [2.7, -2.7, 0, 60, 2.7, -2.7, 1, 2.7, -2.7, -1, 2.7, -2.7]
-    honest, hostile, layout, first_loss, warm_up = [0, 1, 2, *range(4, 12)], [RUSHER], {"producers": 4, "has_tail": False}, 0.2, 12
+    honest, hostile, layout, first_loss, warm_up = [0, 1, 2, *range(4, 12)], [RUSHER], {"producers": 4}, 0.2, 12
 
     def __init__(self, bed, journal):
         super().__init__(bed, journal)

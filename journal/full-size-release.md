@@ -25,7 +25,7 @@ The two runs with faults came first, and then these six of 20 blocks, in turns.
 
 By the medians 0.6.0 has 0.92 of the p50, 0.83 of the p99 and 0.82 of the CPU. The aims were 0.7 for the p99, and 0.6 for the CPU.
 All six runs broke `on-time` and `recovers`. Every block reached every node, with the right bytes. Relays mixed 12 % of their pieces before decoding, where 0.5.0's mixed 31 %.
-The median node had 115 MiB, against 99.
+The median node had 115 MiB, against 99. The most was 232 MiB, and 293 with faults.
 
 Two runs of 0.6.0 and one of 0.5.0 also broke `cut-off`: one or two nodes [served a polluter](bugs/b93-polluter-is-served-late.md) for 15 to 73 ms too long. So did both runs with faults, by up to 82 and 138 ms.
 

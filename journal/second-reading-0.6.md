@@ -185,7 +185,7 @@ A model that wrote none of them read the changes to `audit/` from `9707bbb8` to 
 | `marathon` and `census`: `retain_seconds = 0` | Outdated. They allow 160 files, and young blocks now stay too. | The same bound, but **no longer of the default.** No judge of the voyages bounds the files. |
 | `terms` and `streams.py`: the same | Outdated. They wait for a pruning after 165 quick blocks. | The same assertions, but not of the default. |
 | `storm`, `turns`, `turnsuntold` and the tempests: the same | Outdated for `storm`, which demands gaps that may now come `retain_seconds` later. The other four were not tried. | The same faults and judges, which count blocks, but not of the default. Only the voyages judge retention by age. |
-| `clocks`: the same | **Not shown.** Its 190 heights cannot exceed its bound of 244 files, and it was not shown to fail for the default. | **Weaker:** it loses young blocks under skewed clocks, which no voyage has. |
+| `clocks`: the same | **Not shown.** Its 190 heights cannot exceed its bound of 244 files, and it was not shown to fail for the default. | **Weaker:** it loses young blocks under skewed clocks, which no voyage has. So it has the default again, with which it was not played on the release. |
 | `extremes.py`: `producers = 1`, and `retain_seconds = 0` | Broken: the inherited `start` read a field that it lacked. Its demand for a gap 160 heights down is outdated too. | The repair is mechanical. The judges are the same, but not of the default. The last check records no run of it. |
 | `strict.repeats`, for `trusting` and `clocks`: a hostile `PUT` gets 202 | Outdated. Both hostile producers have `publish_copies = 0`, for which the manual says 202. | Yes. A 200 or 201 there is now a breach. |
 | The voyages' `formats` (`469b07c7`) skips a block whose `PUT` succeeded after two later switches had begun | Yes. A node keeps one earlier format, as `GET /v1/format` says. But "holds from its height on" in Q272 does not state that limit. | **A little weaker than it need be.** It also skips a block that was signed in time and answered late or never, which must keep its format. |
