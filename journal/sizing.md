@@ -7,7 +7,7 @@
 | 290 ms with IFMA | Measured | [2,965 nodes on crowded machines](full-size-release.md#the-runs), 285 to 291 ms, at `1ad98b49`. |
 | 320 ms with AVX2 | Measured | [137 nodes on crowded machines](full-size-0.6.md#on-24-machines-afterwards), 312 to 335 ms, at `6d663e04`. The build and the machines differ from the row above. On a Zen 5 a relay took [under 200](avx2-roofline.md#the-result). |
 | 430 ms with the portable kernel | Calculated | 286 times 1.5, which is [its measured ratio to IFMA](kernel-costs.md#the-fit) in the compact format. BLAKE3 and AES had AVX-512 there, so a processor without AVX2 will take more. |
-| Under 150 MiB | Measured | [Two relays with huge pages](work-by-the-run.md) levelled off at 142. |
+| 115 MiB, and under 300 | Measured | [The median and the most among 2,965 nodes](full-size-release.md#the-runs), the latter with faults. |
 | 100 IOPS add 0.7 s | Measured | Real nodes on [a model of such a volume](disk-and-readers.md#the-disk). |
 | 70 requests a block | Calculated | From that time. A node that shares no syncs has 6 for a block, and a producer 12. The manual advises 1,000 IOPS, at which those requests take 70 ms. |
 | 11 TB written | Calculated | Thirty days have 1,296,000 blocks, or 10.87 TB. [The checks](scrubbing.md) read about 2 TB more. |
