@@ -261,3 +261,16 @@ Simulated, by `rhizome sim scenarios/profiles/ten-gigabit.toml --hollow` on a me
 
 With `rhizome devnet scenarios/profiles/votes.toml --nodes 30` on 32 cores, each member sends all others 200 bytes twice a second beside the blocks. In three runs a vote took 118, 58 and 59 ms beyond its one-way delay at p99, and none was lost.
 With `scripts/confirmations.py BINARY 40` on 32 cores, at `9391bf7`, which is before 0.3.0, a 201 took 684 ms for 8 MiB and 219 ms for 1 kB, as the median of three runs.
+
+## A chain at its ceiling
+
+Six leaders stream 15 MiB every 200 ms over lines of 2 Gbit/s with 1 % loss. A fifth of the nodes withhold, and a twentieth restart. Each figure is one simulated run of 24 blocks on the measured map, with CPU to spare. 0.6.0 is `741dd54e`.
+
+| After the last byte, ms | p50 | p99 | Max | Broken |
+|---|--:|--:|--:|---|
+| 200 nodes, 0.5.0 | 122 | 416 | 550 | `polite` |
+| 200 nodes, 0.6.0 | 132 | 435 | 816 | none |
+| 2,000 nodes, 0.6.0 | 119 | 402 | 4,215 | `polite` |
+
+**The aim of 300 ms is missed, and 0.6.0 is no quicker than 0.5.0.** The physical limit is 196 ms. What this release saves is CPU, which these nodes do not lack.
+Among 200, the slowest blocks were 11 to 14, during and just after the restarts, and the first few. They were not traced.

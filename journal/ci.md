@@ -70,3 +70,5 @@ The release candidate's run took 1,377 s beside other work. [This patch](../prot
 | `nor_does_a_framer`, a tenth of the tests' CPU, runs in the idle time of every core | About 95 s, by calculation. |
 
 A release build plays a run in 18 % less CPU than the tests' build, which bounds what other compiler settings could gain.
+
+At `741dd54e`, from an empty build folder on an otherwise idle machine, a run took 1,643 s. Its tests took 32,000 s of CPU. So the aim of 25 minutes is not met reliably.
