@@ -11,6 +11,7 @@ from storms import Storm, Turns
 class Tempest(Storm, Operated):
     """The producer and one more member are hidden. One follower pins two members, and another pins it and a member."""
 
+    layout = Operated.layout
     nodes, honest, first_loss, SECONDS, pause, is_keen = 12, range(12), 0.1, 80, 0.15, True
     HIDDEN, FOLLOWERS = {0: (1, 2), 9: (5, 6)}, {10: (3, 4), 11: (10, 7)}
 

@@ -172,8 +172,8 @@ The tester of [the last check](final-check-0.6.md), a model that wrote none of t
 | The tests of reports, and the rolling upgrade | They no longer set a switch, which is now the default. The switch's own unit test is deleted with it. | Mechanical. |
 | The fuzz targets | More formats and inputs | Stricter for `piece.rs`, which was read whole. Of the others only the removed lines were read, and none was an assertion. |
 
-That tester also changed the audit itself, and [another model read that](#the-audits-own-changes). `storm`, `turns`, `turnsuntold`, the tempests, `marathon`, `census`, `clocks`, `terms`, `streams.py` and `extremes.py` now set `retain_seconds = 0`, since they wait for a pruning or count files.
-`storm`, `terms` and `streams.py` failed without that, and the others were not tried. `trusting` takes the 202 that its hostile producer now gets. The voyages play the default retention.
+That tester also changed the audit itself, and [another model read that](#the-audits-own-changes). `storm`, `marathon`, `census`, `terms`, `streams.py` and `extremes.py` now set `retain_seconds = 0`, since they wait for a pruning or count files.
+All but the last, which was not tried, failed without that. `trusting` takes the 202 that its hostile producer now gets. The voyages play the default retention.
 
 ## The audit's own changes
 
@@ -182,9 +182,9 @@ A model that wrote none of them read the changes to `audit/` from `9707bbb8` to 
 
 | Changed | Was the old form wrong? | Is the new one as strict? |
 |---|---|---|
-| `marathon` and `census`: `retain_seconds = 0` | Outdated. They allow 160 files, and young blocks now stay too. | The same bound, but **no longer of the default.** No judge of the voyages bounds the files. |
+| `marathon` and `census`: `retain_seconds = 0` | Outdated. They allow 160 files, and young blocks now stay too: 4,328 and 2,730 with the default. | The same bound, but **no longer of the default.** No judge of the voyages bounds the files. |
 | `terms` and `streams.py`: the same | Outdated. They wait for a pruning after 165 quick blocks. | The same assertions, but not of the default. |
-| `storm`, `turns`, `turnsuntold` and the tempests: the same | Outdated for `storm`, which demands gaps that may now come `retain_seconds` later. The other four were not tried. | The same faults and judges, which count blocks, but not of the default. Only the voyages judge retention by age. |
+| `storm`, `turns`, `turnsuntold` and the tempests: the same | Outdated for `storm`, which demands gaps that may now come `retain_seconds` later. The other four then held with the default on `1ad98b49`, once each, and have it again. | The same faults and judges, which count blocks, but not of the default. Only the voyages judge retention by age. |
 | `clocks`: the same | **Not shown.** Its 190 heights cannot exceed its bound of 244 files, and it was not shown to fail for the default. | **Weaker:** it loses young blocks under skewed clocks, which no voyage has. So it has the default again, with which it was not played on the release. |
 | `extremes.py`: `producers = 1`, and `retain_seconds = 0` | Broken: the inherited `start` read a field that it lacked. Its demand for a gap 160 heights down is outdated too. | The repair is mechanical. The judges are the same, but not of the default. The last check records no run of it. |
 | `strict.repeats`, for `trusting` and `clocks`: a hostile `PUT` gets 202 | Outdated. Both hostile producers have `publish_copies = 0`, for which the manual says 202. | Yes. A 200 or 201 there is now a breach. |
