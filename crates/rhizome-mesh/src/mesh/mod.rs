@@ -2,6 +2,7 @@
 
 mod blocks;
 mod by_hash;
+mod catch_up;
 mod conflicts;
 mod finality;
 mod formats;
