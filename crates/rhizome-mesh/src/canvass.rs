@@ -1,7 +1,7 @@
 //! Learning which blocks may have been confirmed at a height, for a node that goes by its pins.
 //!
 //! What a pin holds does not show that: it may have stored a loser, or refuse the winner. So the pin asks those whom
-//! it goes by, as it does for a [poll](crate::polls), and answers with a [`Tally`]: a few *candidates*, besides which a
+//! it goes by, as it does for a [poll](crate::word::polls), and answers with a [`Tally`]: a few *candidates*, besides which a
 //! majority held nothing. Each majority has a holder of a confirmed block, so that block is a candidate.
 //!
 //! Any node canvasses before it denies a block by hash. Those canvasses are kept apart, since a majority will not do
@@ -22,8 +22,8 @@ use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::wire::{Canvass, Post, Tallies, Tally};
 
 use crate::config::READY_WINDOW;
-use crate::polls::{MAX_HOPS, Polls, Turn};
 use crate::survey::pause_after;
+use crate::word::polls::{MAX_HOPS, Polls, Turn};
 
 /// The most heights that are kept for one asker. "Ready" speaks of two windows, in each of two votes.
 const MAX_FOR_ONE: usize = 4 * READY_WINDOW;

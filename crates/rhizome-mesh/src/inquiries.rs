@@ -24,12 +24,12 @@ use rhizome_wire::wire::{Names, NamesRequest, Post};
 
 use crate::canvass::Canvasses;
 use crate::gate::Gate;
-use crate::polls::{Holdings, Polls};
 use crate::rechecks::{self, ASK_AGAIN_AFTER, Rechecks, SETTLE_AFTER};
 use crate::search::Searches;
 use crate::survey::Survey;
 use crate::table::{Entry, Table};
 use crate::unheard::Unheard;
+use crate::word::polls::{Holdings, Polls};
 
 /// The most blocks that are sought at once.
 const MAX_SOUGHT: usize = 16;

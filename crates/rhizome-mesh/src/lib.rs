@@ -21,7 +21,6 @@
 // Each group of modules uses only its own and those above it. `tests/layers.rs` allows no cycle.
 
 // Plain data.
-mod attestations;
 mod backlists;
 mod config;
 mod conflicts;
@@ -34,13 +33,13 @@ mod report;
 // The table of blocks, and what the neighbours and other members say that they hold.
 mod inventories;
 mod omissions;
-mod polls;
 mod shortage;
 mod skip_survey;
 mod survey;
 mod table;
 mod turns;
 mod unheard;
+mod word;
 
 // What puts blocks into the table, and fills them.
 mod answers;

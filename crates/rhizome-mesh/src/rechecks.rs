@@ -19,8 +19,8 @@ use rhizome_wire::wire::Tally;
 use crate::canvass::Canvasses;
 use crate::inventories::Inventories;
 use crate::omissions::Omissions;
-use crate::polls::{Holdings, OWN_TURN, Polls};
 use crate::table::Entry;
+use crate::word::polls::{Holdings, OWN_TURN, Polls};
 
 /// A block may still be spreading, so those who have named none are asked once more after this time.
 pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(400);

@@ -1,6 +1,6 @@
 //! Asking members which block each has delivered at some heights.
 //!
-//! A [poll](crate::polls) says only that a member has a block at a height. A survey gets the blocks' *names*, which
+//! A [poll](crate::word::polls) says only that a member has a block at a height. A survey gets the blocks' *names*, which
 //! take many datagrams. So each member answers in pages. Its first page shows how many heights fit one, and the survey
 //! then asks for many pages at once. Where the asker has hundreds of blocks itself, it sends a digest of their names, and
 //! a member that has the same only says so.

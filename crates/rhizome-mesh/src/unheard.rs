@@ -11,7 +11,7 @@ use rhizome_link::Time;
 use rhizome_wire::names::Height;
 
 use crate::inventories::Inventories;
-use crate::polls::{Holdings, Polls};
+use crate::word::polls::{Holdings, Polls};
 
 /// Neighbours that are catching up themselves have this long to offer a block, since a search floods the mesh.
 const OFFERED_WITHIN: Duration = Duration::from_secs(10);

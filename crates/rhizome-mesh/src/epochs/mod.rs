@@ -55,9 +55,9 @@ use self::wishes::Wishes;
 use crate::config::Config;
 use crate::event::{Origin, Recovered};
 use crate::limits::Limits;
-use crate::polls::{Holdings, Office};
 use crate::report::EpochStatus;
 use crate::table::Table;
+use crate::word::polls::{Holdings, Office};
 
 /// New witnesses serve this long at least, or a chain whose stakes change all the time would confirm nothing.
 const SERVE_FOR: Duration = Duration::from_secs(3);

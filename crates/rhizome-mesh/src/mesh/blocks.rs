@@ -17,8 +17,8 @@ use rhizome_wire::wire::{Feedback, PieceHead};
 use super::Mesh;
 use crate::answers;
 use crate::event::Event;
-use crate::polls::Holdings;
 use crate::table::{self, Entry, Role};
+use crate::word::polls::Holdings;
 
 impl<B: Backend> Mesh<B> {
     /// Passes the table's changes on to the components that they concern.

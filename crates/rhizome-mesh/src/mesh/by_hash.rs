@@ -19,9 +19,9 @@ use crate::answers;
 use crate::canvass::Own;
 use crate::epochs::Epochs;
 use crate::event::{Event, Fetched, NoBlock};
-use crate::polls::{Holdings, OWN_TURN};
 use crate::search::{Dropped, Forged};
 use crate::table::Table;
+use crate::word::polls::{Holdings, OWN_TURN};
 
 impl<B: Backend> Mesh<B> {
     /// Starts to look for one particular block: in the host's store, at the neighbours and then

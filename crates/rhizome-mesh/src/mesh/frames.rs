@@ -13,7 +13,7 @@ use super::Mesh;
 use crate::answers;
 use crate::comparisons::{self};
 use crate::event::{Event, Message};
-use crate::polls::Holdings;
+use crate::word::polls::Holdings;
 
 impl<B: Backend> Mesh<B> {
     /// Takes in one UDP datagram, which it decrypts in place.

@@ -37,7 +37,6 @@ use rhizome_multicast::{Outgoing, Parcel, Transmit};
 use rhizome_trace::{Decision, Quantity, Stage};
 use rhizome_wire::names::Height;
 
-use crate::attestations::Relay;
 use crate::bulletins::Bulletins;
 use crate::canvass::Canvasses;
 use crate::comparisons::Comparisons;
@@ -51,12 +50,13 @@ use crate::heir::Heir;
 use crate::inquiries::Inquiries;
 use crate::inventories::Inventories;
 use crate::loads::Loads;
-use crate::polls::{Polls, Sample};
 use crate::produce::Producer;
 use crate::search::Searches;
 use crate::skip_survey::SkipSurvey;
 use crate::table::Table;
 use crate::view::View;
+use crate::word::attestations::Relay;
+use crate::word::polls::{Polls, Sample};
 
 /// One node of the mesh, with no sockets, threads, disk or clock.
 ///

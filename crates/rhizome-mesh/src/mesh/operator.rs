@@ -13,9 +13,9 @@ use rhizome_wire::spans::Spans;
 
 use super::Mesh;
 use crate::config::{Config, ConfigError};
-use crate::polls::Holdings;
 use crate::report::{NotReady, Status};
 use crate::table::retention;
+use crate::word::polls::Holdings;
 
 impl<B: Backend> Mesh<B> {
     /// Lets a peer that was cut off come back.

@@ -10,9 +10,9 @@ use rhizome_wire::wire::{Frame, MAX_HEIGHTS, Phase, Poll, Vouchers};
 
 use super::Mesh;
 use crate::config::READY_WINDOW;
-use crate::polls::{Holdings, Word};
 use crate::report::NotReady;
 use crate::table::Entry;
+use crate::word::polls::{Holdings, Word};
 
 impl<B: Backend> Mesh<B> {
     /// Whether the node has neighbours, and has the newest blocks that were confirmed anywhere up to 5 s ago,

@@ -1,4 +1,4 @@
-//! The [attestations](crate::attestations) that witnesses sign, members gather and open followers go by.
+//! The [attestations](crate::word::attestations) that witnesses sign, members gather and open followers go by.
 
 use rhizome_link::{Budget, PeerId, Time};
 use rhizome_multicast::backend::Backend;
@@ -11,9 +11,9 @@ use rhizome_wire::wire::{
 };
 
 use super::Mesh;
-use crate::attestations::{Attesters, Relay};
-use crate::polls::Holdings;
 use crate::table::Proof;
+use crate::word::attestations::{Attesters, Relay};
+use crate::word::polls::Holdings;
 
 pub(super) struct Strangers {
     /// Only at a node that is open to strangers.

@@ -12,8 +12,8 @@ use rhizome_wire::wire::Post;
 use super::Mesh;
 use crate::epochs::Epoch;
 use crate::event::Event;
-use crate::polls::Holdings;
 use crate::report::EpochStatus;
+use crate::word::polls::Holdings;
 
 /// The most inherited blocks that are read back and delivered at once.
 const MAX_DELIVERING: usize = 8;

@@ -13,9 +13,9 @@ use rhizome_wire::spans::{self, Span, Spans};
 use rhizome_wire::wire::{Names, NamesRequest};
 
 use super::{LEAST_PAUSE, LONGEST_RETRY, rule};
-use crate::polls::Polls;
 use crate::survey::{Sheet, Survey};
 use crate::table::{Proof, Table};
+use crate::word::polls::Polls;
 
 /// Requests go out only this often, which leaves most of a member's ration to polls and to new skips.
 const STEP: Duration = Duration::from_millis(125);

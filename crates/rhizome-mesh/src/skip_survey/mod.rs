@@ -22,9 +22,9 @@ use rhizome_wire::spans::Spans;
 use rhizome_wire::wire::{Names, NamesRequest, Post};
 
 use self::copy::ProofCopy;
-use crate::polls::Polls;
 use crate::survey::{Sheet, Survey};
 use crate::table::{Proof, Table};
+use crate::word::polls::Polls;
 
 /// A batch is this many blocks, or an eighth of the window if that is less.
 const BATCH: usize = 16;

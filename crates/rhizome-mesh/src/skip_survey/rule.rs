@@ -3,7 +3,7 @@
 use rhizome_link::PeerId;
 use rhizome_wire::wire::Post;
 
-use crate::polls::Polls;
+use crate::word::polls::Polls;
 
 /// Whether these `vouchers` prove a skip, among which this node may be. The `provers` among them have a proof already.
 ///

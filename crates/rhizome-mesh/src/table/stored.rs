@@ -2,7 +2,7 @@
 //!
 //! A block is *stored* if the log has it, as delivered or as [inherited](super::inherited), and the host has not found
 //! its file missing or wrong. Nothing else has a say: no failed read, cancel, verdict or position. What the host has no
-//! use for is only [waived](crate::polls::Holdings::is_settled), which decides this node's own "ready" and nothing else.
+//! use for is only [waived](crate::word::polls::Holdings::is_settled), which decides this node's own "ready" and nothing else.
 //!
 //! `docs/guarantees.md` lists what each answer rests on.
 

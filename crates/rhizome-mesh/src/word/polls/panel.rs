@@ -9,8 +9,8 @@ use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Digest, Phase, Post};
 
 use super::sample::Sample;
-use crate::attestations::Attesters;
 use crate::config::Config;
+use crate::word::attestations::Attesters;
 
 /// Of a list of so many, more store each block than a majority needs to meet.
 const SPARES_ONE: usize = 4;

@@ -1,0 +1,4 @@
+//! What a node's "ready" and its denials rest on.
+
+pub(crate) mod attestations;
+pub(crate) mod polls;
