@@ -274,8 +274,8 @@ impl Api {
     }
 
     fn get(&self, path: &str, limit: Option<Duration>) -> Result<Response<Body>, ureq::Error> {
-        let is_private = path.starts_with("/v1/messages/");
-        let token = if is_private { self.token_for_changes() } else { self.token.clone() };
+        let has_use = path.starts_with("/v1/messages/") || path.contains("?hash=");
+        let token = if has_use { self.token_for_changes() } else { self.token.clone() };
         bearing(self.agent.get(self.url(path)), token).config().timeout_global(limit).build().call()
     }
 

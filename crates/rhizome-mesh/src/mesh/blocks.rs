@@ -189,7 +189,7 @@ impl<B: Backend> Mesh<B> {
             if !is_listed {
                 self.table.hand_rival(block.to_block(), true);
             }
-        } else if !self.searches.is_own(name) {
+        } else if !self.searches.is_awaited(name) {
             self.multicast.counters_mut().blocks_relayed_by_hash += 1;
         }
         self.table.handle_hashed(now, id, matches, &mut self.multicast);

@@ -19,7 +19,7 @@ use crate::answers;
 use crate::canvass::Own;
 use crate::epochs::Epochs;
 use crate::event::{Event, Fetched, NoBlock};
-use crate::search::{Dropped, Forged};
+use crate::search::{Dropped, Forged, Purpose};
 use crate::table::Table;
 use crate::word::polls::{Holdings, OWN_TURN};
 
@@ -40,7 +40,13 @@ impl<B: Backend> Mesh<B> {
             let header = entry.header.clone();
             self.table.resume(now, &header, &mut self.multicast);
         }
-        self.searches.begin(now, name, self.multicast.transfers());
+        self.searches.begin(now, (name, Purpose::Order), self.multicast.transfers());
+        self.search(now, name);
+    }
+
+    /// Like [`fetch`](Mesh::fetch), but only the caller gets the block. This delivers nothing, and undoes no cancel.
+    pub fn peek(&mut self, now: Time, name: BlockName) {
+        self.searches.begin(now, (name, Purpose::Read), self.multicast.transfers());
         self.search(now, name);
     }
 
@@ -305,7 +311,7 @@ impl<B: Backend> Mesh<B> {
 
     /// Whether the host has a rival of this block, and has neither published this one nor asked for it.
     pub(super) fn would_be_second(&self, header: &SignedHeader) -> bool {
-        self.table.follows_rival(header) && !self.searches.is_for_host(header.name())
+        self.table.follows_rival(header) && !self.searches.is_ordered(header.name())
     }
 }
 

@@ -14,7 +14,7 @@ use rhizome_wire::names::BlockName;
 use rhizome_wire::wire::{Flood, Frame, Query, Tag};
 
 use super::doubt::Doubt;
-use super::wait::{KEPT_FOR, Wait};
+use super::wait::{KEPT_FOR, Purpose, Wait};
 
 /// How many times a node forwards another's query, and how many times it sends an offer unprompted.
 const REPEATS: u8 = 3;
@@ -189,22 +189,32 @@ impl Search {
     }
 
     /// Begins the host's wait, in place of any inquiry's, or adds a call to it.
-    pub fn begin_own(&mut self, now: Time) {
+    pub fn begin_own(&mut self, now: Time, purpose: Purpose) {
         if let Some(wait) = self.own.as_mut().filter(|wait| wait.is_for_host()) {
-            wait.add_call(now);
+            wait.add_call(now, purpose);
             if !matches!(self.lookup, Lookup::Running(_)) {
                 self.lookup = Lookup::Due(None);
             }
         } else {
-            let place = self.kept_place.take().unwrap_or(now);
-            self.begin(Wait::new(now, place));
+            let mut wait = Wait::new(now, self.kept_place.take().unwrap_or(now), purpose);
+            if let Some(former) = self.own.take().filter(|_| !wait.may_deliver()) {
+                wait.inherit_inquiry(former);
+            }
+            self.begin(wait);
         }
     }
 
-    /// Begins an inquiry's wait, unless this node is waiting already.
+    /// Begins an inquiry's wait, which is last in line, unless one that may deliver the block is under way.
     pub fn begin_unasked(&mut self, now: Time) {
-        if self.own.is_none() {
-            self.begin(Wait::unasked(now));
+        match &mut self.own {
+            None => self.begin(Wait::new(now, Time::MAX, Purpose::Inquiry)),
+            Some(wait) if wait.may_deliver() => {}
+            Some(wait) => {
+                wait.add_call(now, Purpose::Inquiry);
+                if !matches!(self.lookup, Lookup::Running(_)) {
+                    self.lookup = Lookup::Due(None);
+                }
+            }
         }
     }
 
@@ -237,7 +247,7 @@ impl Search {
     pub fn end_own(&mut self, now: Time, keeps_place: bool) -> bool {
         let Some(wait) = self.own.take() else { return false };
         (self.used_at, self.wanted_at) = (now, Some(now));
-        self.kept_place = (keeps_place && wait.is_for_host()).then_some(wait.place());
+        self.kept_place = Some(wait.place()).filter(|&place| keeps_place && place != Time::MAX);
         wait.is_for_host()
     }
 

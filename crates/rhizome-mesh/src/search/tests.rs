@@ -157,7 +157,7 @@ fn a_node_pulls_from_a_neighbour_that_seeks_the_block_too_but_not_from_one_that_
 {
     let pulled = [None, Some(peer(0)), Some(peer(5))].map(|signer| {
         let (mut node, header) = (Node::new(), header(1, 1000));
-        node.searches.begin(at(0), header.name(), node.multicast.transfers());
+        node.searches.begin(at(0), (header.name(), Purpose::Order), node.multicast.transfers());
         let flood = signer.and_then(|signer| node.flooded(signer, header.name()).flood);
         assert!(node.hear(0, Query { name: header.name(), flood }));
         for (slot, hops) in [(2, 0), (0, 1)] {
@@ -174,9 +174,9 @@ fn a_node_pulls_from_a_neighbour_that_seeks_the_block_too_but_not_from_one_that_
 #[test]
 fn each_call_is_answered_once_in_its_own_time_even_if_nobody_has_the_block() {
     let mut node = Node::new();
-    [0, 1000]
-        .into_iter()
-        .for_each(|ms| node.searches.begin(at(ms), name(1), node.multicast.transfers()));
+    [0, 1000].into_iter().for_each(|ms| {
+        node.searches.begin(at(ms), (name(1), Purpose::Order), node.multicast.transfers())
+    });
     for ms in [0, 1000] {
         node.run(ms + 4950);
         assert!(node.searches.poll_fetched().is_none());
@@ -229,7 +229,7 @@ fn a_member_whose_clock_was_set_back_is_heard_again_within_a_minute() {
 #[test]
 fn an_offered_header_with_a_false_signature_is_a_forgery() {
     let (mut node, header) = (Node::new(), header(1, 1000));
-    node.searches.begin(at(0), header.name(), node.multicast.transfers());
+    node.searches.begin(at(0), (header.name(), Purpose::Order), node.multicast.transfers());
     let mut bytes = header.as_bytes().to_vec();
     *bytes.last_mut().unwrap() ^= 1;
     let forged = SignedHeader::parse(&bytes).unwrap();
@@ -250,7 +250,7 @@ fn a_link_has_only_so_many_signatures_checked_that_no_member_pays_for() {
 #[test]
 fn a_node_floods_its_own_query_although_another_asks_for_the_same_block() {
     let mut node = Node::new();
-    node.searches.begin(at(0), name(1), node.multicast.transfers());
+    node.searches.begin(at(0), (name(1), Purpose::Order), node.multicast.transfers());
     node.hear(10, node.flooded(peer(5), name(1)));
     let askers: Vec<_> = node.advance(200).0.iter().map(|it| it.flood.unwrap().asker).collect();
     assert_eq!(askers, [identity(ME).key(); 3]);
@@ -268,7 +268,7 @@ fn a_fresh_query_that_is_replayed_at_once_costs_its_signer_one_flood() {
 #[test]
 fn a_followers_offer_is_read_only_for_a_block_that_members_have_kept_the_host_waiting_for() {
     let (mut node, [sought, relayed]) = (Node::new(), [1, 2].map(|height| header(height, 1000)));
-    node.searches.begin(at(0), sought.name(), node.multicast.transfers());
+    node.searches.begin(at(0), (sought.name(), Purpose::Order), node.multicast.transfers());
     node.hear(0, Query { name: relayed.name(), flood: None });
     let is_read = |ms, header: &SignedHeader, neighbours| {
         let offer = Frame::Offer { hops: 0, header: header.as_bytes() };
@@ -283,7 +283,7 @@ fn a_followers_offer_is_read_only_for_a_block_that_members_have_kept_the_host_wa
 fn a_followers_offer_is_read_at_once_only_for_another_nodes_flood() {
     let (mut node, headers) = (Node::new(), [1, 2, 3, 4].map(|height| header(height, 1000)));
     let [sought, unsigned, _unasked, flooded] = headers.each_ref().map(SignedHeader::name);
-    node.searches.begin(at(0), sought, node.multicast.transfers());
+    node.searches.begin(at(0), (sought, Purpose::Order), node.multicast.transfers());
     node.hear(0, Query { name: unsigned, flood: None });
     for name in [sought, flooded] {
         node.hear(0, node.flooded(peer(5), name));
@@ -300,7 +300,7 @@ fn a_followers_offer_is_read_at_once_only_for_another_nodes_flood() {
 fn a_search_that_the_host_abandons_asks_no_more_and_frees_its_place() {
     let mut node = Node::new();
     for height in 1..=2 * MAX_FOR_HOST as u64 {
-        node.searches.begin(at(0), name(height), node.multicast.transfers());
+        node.searches.begin(at(0), (name(height), Purpose::Order), node.multicast.transfers());
         node.searches.abandon(at(0), name(height));
     }
     assert_eq!(node.run(200).0, [0; 0]);

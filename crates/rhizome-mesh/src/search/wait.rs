@@ -24,9 +24,18 @@ const FLOOD_AFTER: Duration = Duration::from_millis(200);
 /// A flooded query has crossed any mesh, and its offers have come back, within this time.
 const ANSWERED_WITHIN: Duration = Duration::from_secs(2);
 
+/// What a call wants a block for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// The host gets the block, which is delivered whatever the judge, a cancel or another block of its height.
+    Order,
+    /// The host gets the block, and the node remains as it was.
+    Read,
+    /// An [inquiry](crate::inquiries) has the block delivered if the gate admits it. Nobody awaits an answer.
+    Inquiry,
+}
+
 pub(super) struct Wait {
-    /// The host has asked for the block. Otherwise an [inquiry](crate::inquiries) has.
-    is_for_host: bool,
     since: Time,
     /// The calls that have had no answer, oldest first.
     calls: VecDeque<Call>,
@@ -41,10 +50,10 @@ pub(super) struct Wait {
     flood: Option<(Flood, Time)>,
 }
 
-/// The calls for a block that were made at one time.
-#[derive(Default)]
+/// The calls for a block that were made at one time, for one purpose.
 pub(super) struct Call {
     pub at: Time,
+    pub purpose: Purpose,
     /// How many times the node has signed the query since.
     floods: u32,
     /// When half of the neighbours had passed on one of those after the first.
@@ -56,6 +65,10 @@ pub(super) struct Call {
 }
 
 impl Call {
+    fn new(at: Time, purpose: Purpose) -> Call {
+        Call { at, purpose, floods: 0, echoed_at: None, is_looked_up: false, is_in_doubt: false }
+    }
+
     /// Whether any holder in reach would have been heard by now.
     pub fn is_conclusive(&self, now: Time) -> bool {
         self.is_looked_up
@@ -65,11 +78,10 @@ impl Call {
 }
 
 impl Wait {
-    pub fn new(now: Time, place: Time) -> Wait {
+    pub fn new(now: Time, place: Time, purpose: Purpose) -> Wait {
         Wait {
-            is_for_host: true,
             since: now,
-            calls: VecDeque::from([Call { at: now, ..Call::default() }]),
+            calls: VecDeque::from([Call::new(now, purpose)]),
             place,
             first_turn_at: None,
             has_turn: false,
@@ -78,13 +90,35 @@ impl Wait {
         }
     }
 
-    /// The wait of an inquiry, which is last in line.
-    pub fn unasked(now: Time) -> Wait {
-        Wait { is_for_host: false, ..Wait::new(now, Time::MAX) }
+    pub fn has(&self, purpose: Purpose) -> bool {
+        self.calls.iter().any(|call| call.purpose == purpose)
     }
 
+    /// Whether the host awaits an answer.
     pub fn is_for_host(&self) -> bool {
-        self.is_for_host
+        self.has(Purpose::Order) || self.has(Purpose::Read)
+    }
+
+    /// Whether the block may be delivered for this wait's sake.
+    pub fn may_deliver(&self) -> bool {
+        self.has(Purpose::Order) || self.has(Purpose::Inquiry)
+    }
+
+    /// Takes the call of an inquiry over from the wait that this one replaces.
+    pub fn inherit_inquiry(&mut self, former: Wait) {
+        for call in former.calls.into_iter().filter(|call| call.purpose == Purpose::Inquiry) {
+            self.calls.push_front(call);
+        }
+    }
+
+    /// Drops the host's calls, and returns whether an inquiry's is left. That is last in line.
+    pub fn leave_to_inquiry(&mut self) -> bool {
+        let is_left = self.has(Purpose::Inquiry);
+        if is_left {
+            self.calls.retain(|call| call.purpose == Purpose::Inquiry);
+            self.place = Time::MAX;
+        }
+        is_left
     }
 
     pub fn since(&self) -> Time {
@@ -95,9 +129,10 @@ impl Wait {
         self.place
     }
 
-    pub fn add_call(&mut self, now: Time) {
-        if self.calls.back().is_none_or(|last| last.at < now) {
-            self.calls.push_back(Call { at: now, ..Call::default() });
+    pub fn add_call(&mut self, now: Time, purpose: Purpose) {
+        let mut latest = self.calls.iter().rev().take_while(|call| call.at >= now);
+        if latest.all(|call| call.purpose != purpose) {
+            self.calls.push_back(Call::new(now, purpose));
         }
     }
 

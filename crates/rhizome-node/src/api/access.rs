@@ -18,6 +18,7 @@ use super::connections::Connection;
 use super::error::Refusal;
 use super::seats::Pool;
 use super::{Access, Ctx, refuse_unread};
+use crate::node::Caller;
 use crate::{ApiConfig, Challenge, TokenFile, TokenHint};
 
 const BEARER: &[u8] = b"Bearer ";
@@ -97,6 +98,12 @@ impl Guard {
             })
     }
 
+    /// `api_open` counts as the token.
+    fn caller(&self, headers: &HeaderMap) -> Caller {
+        let has_token = matches!(self, Self::Open) || self.is_shown_in(headers);
+        if has_token { Caller::Host } else { Caller::Reader }
+    }
+
     /// Why this request may not go on, if it may not.
     fn refusal(&self, access: Access, request: &Request) -> Option<Refusal> {
         let refusal = |message| Refusal::new(StatusCode::UNAUTHORIZED, "unauthorized", message);
@@ -135,7 +142,7 @@ pub async fn authorize(
     State(context): Ctx,
     Extension(access): Extension<Access>,
     Extension(connection): Extension<Arc<Connection>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
     if let Some(refusal) = context.guard.refusal(access, &request) {
@@ -145,9 +152,9 @@ pub async fn authorize(
     if access == Access::Greeting {
         return next.run(request).await;
     }
-    connection.set_favoured(
-        context.guard.tells_clients_apart() && context.guard.is_shown_in(request.headers()),
-    );
+    let caller = context.guard.caller(request.headers());
+    connection.set_favoured(context.guard.tells_clients_apart() && caller == Caller::Host);
+    request.extensions_mut().insert(caller);
     let reserve = if request.method().is_safe() { Pool::Reads } else { Pool::Changes };
     let mut response = match connection.take_seat(reserve) {
         Ok(()) => next.run(request).await,

@@ -21,6 +21,7 @@ use super::downloads::Held;
 use super::error::Refusal;
 use super::upload::{Upload, busy, too_large};
 use super::{Ctx, Parameter};
+use crate::node::Caller;
 use crate::{Block, BlockHash, BlockName, Height, Roster, SignedHeader};
 
 #[derive(Deserialize)]
@@ -40,11 +41,12 @@ pub const fn with_proof(block_len: usize) -> usize {
 pub async fn proof(
     State(context): Ctx,
     Extension(connection): Extension<Arc<Connection>>,
+    Extension(caller): Extension<Caller>,
     height: Parameter,
     hash: Hash,
 ) -> Result<impl IntoResponse, Refusal> {
     let read = async {
-        let proof = context.node.proof(name_of(height, hash)?).await?;
+        let proof = context.node.seek(name_of(height, hash)?, caller).await?.proof();
         let room =
             context.budget.downloads.take_now_for(&connection, proof.len()).ok_or_else(busy)?;
         let held = Held::new(vec![proof.into()], [room.begin(&connection)]);

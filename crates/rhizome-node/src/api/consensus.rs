@@ -106,8 +106,6 @@ pub async fn questions(
     let events = stream::unfold(questions, async |mut questions| {
         Some((Event::default().event("header").json_data(questions.next().await?), questions))
     });
-    // The node takes no block without its judge.
-    connection.set_favoured(true);
     connection.begin_stream()?;
     // Some proxies and clients pass nothing on until the body has begun.
     let opening = stream::iter([Ok(Event::default().comment("headers"))]);

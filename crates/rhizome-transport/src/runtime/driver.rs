@@ -15,7 +15,7 @@ use tracing::warn;
 
 use super::clock::{Arrivals, Clock};
 use super::engine::{Engine, Message};
-use super::fetching::Fetching;
+use super::fetching::{Fetching, Seek};
 use super::inlet::{Arrival, Left};
 use super::line::Line;
 use super::mailbox::Mailbox;
@@ -182,8 +182,12 @@ impl<H: Host> Driver<H> {
         dispatcher.repeat(now, &mut real, call, reply);
     }
 
-    pub(crate) fn fetch(&mut self, name: BlockName) -> oneshot::Receiver<Result<Block, NoBlock>> {
-        self.fetching.begin(self.now(), &mut self.mesh, name)
+    pub(crate) fn fetch(
+        &mut self,
+        name: BlockName,
+        seek: Seek,
+    ) -> oneshot::Receiver<Result<Block, NoBlock>> {
+        self.fetching.begin(self.now(), &mut self.mesh, (name, seek))
     }
 
     /// The settings from which a change begins, and the next height.

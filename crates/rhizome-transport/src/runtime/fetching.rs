@@ -10,6 +10,9 @@ use tokio::sync::oneshot;
 /// How often the callers that have gone are looked for.
 const REVIEW_EVERY: Duration = Duration::from_millis(20);
 
+/// [`Mesh::fetch`] or [`Mesh::peek`].
+pub type Seek = fn(&mut Mesh<Ristretto>, Time, BlockName);
+
 type Reply = oneshot::Sender<Result<Block, NoBlock>>;
 
 /// Holds each caller, with the time of its call, for at most as long as the mesh searches.
@@ -24,11 +27,11 @@ impl Fetching {
         &mut self,
         now: Time,
         mesh: &mut Mesh<Ristretto>,
-        name: BlockName,
+        (name, seek): (BlockName, Seek),
     ) -> oneshot::Receiver<Result<Block, NoBlock>> {
         let (reply, answer) = oneshot::channel();
         self.callers.entry(name).or_default().push((now, reply));
-        mesh.fetch(now, name);
+        seek(mesh, now, name);
         answer
     }
 

@@ -18,7 +18,7 @@ use ureq::{AsSendBody, Body};
 
 pub use self::answer::Refusal;
 use self::answer::{Expected, parse, read_whole};
-use self::target::Target;
+use self::target::{Target, Token};
 
 /// A node answers most requests within 6 s, and one that is silent for this long is taken for frozen.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -114,7 +114,14 @@ impl Client {
         expected: Expected,
         patience: Duration,
     ) -> anyhow::Result<Response<Body>> {
-        let reached = Target::of(self)?.reach(method.is_safe())?;
+        let token = if !method.is_safe() {
+            Token::Needed
+        } else if path.contains("?hash=") {
+            Token::Useful
+        } else {
+            Token::Needless
+        };
+        let reached = Target::of(self)?.reach(token)?;
         match reached.connection.exchange(method, path, body, expected, patience) {
             Err(error) if Refusal::is(&error, "unauthorized") => Err(error.context(reached.advice)),
             answer => answer,

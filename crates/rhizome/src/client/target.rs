@@ -37,6 +37,16 @@ pub struct Reached {
     pub advice: String,
 }
 
+/// What the token does for a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Token {
+    /// A read needs no token that only the node could point to, so it may do without a challenge.
+    Needless,
+    /// A read by hash has its block delivered only with the token.
+    Useful,
+    Needed,
+}
+
 impl Target {
     /// Flags beat variables, and so do the settings that a flag names.
     pub fn of(client: &Client) -> anyhow::Result<Self> {
@@ -87,16 +97,15 @@ impl Target {
         Ok(Self { addresses, is_address_named, has_settings, identity, token, is_token_named })
     }
 
-    /// A read needs no token that only the node could point to, so it may do without a challenge.
-    pub fn reach(&self, is_read: bool) -> anyhow::Result<Reached> {
+    pub fn reach(&self, token: Token) -> anyhow::Result<Reached> {
         ensure!(
-            is_read || self.has_secret() || !self.has_settings,
+            token != Token::Needed || self.has_secret() || !self.has_settings,
             Refusal::unproven("this user can read neither the key nor the token of these settings, and so cannot tell their node from a stranger; run as the node's user, give `--api-token-file`, or give only `--api` to believe whatever listens there".into())
         );
         let mut failure = anyhow!("the node has no address");
         for address in &self.addresses {
             let reached = Connection::open(address).and_then(|connection| {
-                if is_read && !self.has_secret() {
+                if token == Token::Needless && !self.has_secret() {
                     return Ok(Reached { connection, advice: GIVE_TOKEN.into() });
                 }
                 self.challenge(connection, address)

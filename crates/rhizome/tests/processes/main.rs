@@ -53,6 +53,7 @@ mod siege;
 mod signer;
 mod stalled_log;
 mod starts;
+mod strangers_reads;
 mod streaming;
 mod succession;
 mod token;

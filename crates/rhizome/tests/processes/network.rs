@@ -397,8 +397,11 @@ impl Stream {
     }
 }
 
+/// Whether a read is one that the node's own client makes with the token.
 fn is_private(path: &str) -> bool {
     path.starts_with("/v1/messages/")
+        || matches!(path, "/v1/archive" | "/v1/headers")
+        || path.contains("?hash=")
 }
 
 /// Addresses that no other test is using, but for a chance of one in thirty million.
