@@ -14,7 +14,7 @@ use zeroize::Zeroizing;
 
 use crate::TokenFile;
 use crate::error::MIN_TOKEN_LEN;
-use crate::roster_file::{RosterFiles, RosterSource};
+use crate::roster_file::{RosterFiles, RosterSource, keep_reading};
 use crate::sans_io::{Knowledge, Past, check_none_disowned, judge_roster};
 use crate::store::{Directory, Disk, Label, Ledger, OpenError, Opening, Store};
 use crate::succession::{self, Descent};
@@ -288,6 +288,7 @@ impl Config {
     /// Brings the data directory to this release's format, after which the node cannot go back. The node must be stopped.
     pub fn migrate(&self) -> Result<(), OpenError> {
         let (directory, _lock) = Directory::lock(&self.data_dir)?;
+        keep_reading(self, &directory)?;
         Store::migrate(directory, self.label(), rand::random())
     }
 

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rhizome_mesh::{Pin, Roster, RosterError, SiftedEntry};
+use rhizome_mesh::{Pin, PublicKey, Roster, RosterError, SiftedEntry};
 use serde::Deserialize;
 use tracing::error;
 
 use crate::roster_file::{RosterFiles, forget_given_roster};
 use crate::runtime::{Driver, Shared};
 use crate::sans_io::Standpoint;
-use crate::store::{GivenRoster, SaveError};
+use crate::store::{GivenRoster, SaveError, narrow_roster};
 use crate::{ConfigError, Node, ReloadError, Reloaded, RosterSource, Settings};
 
 /// How a roster is taken.
@@ -30,8 +30,11 @@ pub struct ReloadOptions {
 /// What a node does to a roster that a client [gives](Node::give_roster_as) it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RosterEdits {
-    /// [Sifts](Roster::sift_next) the entries, with this seed for the newcomers' salts.
+    /// [Sifts](Roster::sift_next_after) the entries, with this seed for the newcomers' salts.
     pub sift_with: Option<[u8; 32]>,
+    /// For sifting: the highest height that may be signed before every node has this roster. Without it the node goes by
+    /// each member's newest block in its own log, which a node that is behind may lack.
+    pub signed_up_to: Option<u64>,
     /// Gives the roster this [number](Roster::with_number), in place of any in its text.
     pub number: Option<u64>,
 }
@@ -109,9 +112,15 @@ impl Node {
     ) -> Result<(Reloaded, Vec<SiftedEntry>), ReloadError> {
         let (toml, one_at_a_time) = (toml.into(), self.0.roster_files.lock().await);
         let (files, last) = (one_at_a_time.clone().ok_or(ReloadError::NoFile)?, self.roster());
+        let shared = Arc::clone(&self.0.shared);
         let read = move || {
+            let signed_up_to = |member: &PublicKey| match edits.signed_up_to {
+                _ if options.disown => 0,
+                Some(height) => height,
+                None => shared.store.ledger().highest_owned(member, &last),
+            };
             let (roster, sifted) = match edits.sift_with {
-                Some(seed) => last.sift_next(&toml, seed)?,
+                Some(seed) => last.sift_next_after(&toml, seed, signed_up_to)?,
                 None => (Roster::from_bytes(&toml)?, Vec::new()),
             };
             Ok::<_, RosterError>((
@@ -186,6 +195,11 @@ impl Node {
                 aside(move || files.edition()).await??;
             }
             return Ok(tried);
+        }
+        if let Some(roster) = roster.clone() {
+            let shared = Arc::clone(&shared);
+            let end = move || narrow_roster::end_narrow(shared.store.disk(), &roster);
+            aside(end).await?.map_err(ReloadError::Disk)?;
         }
         match (given, roster.clone()) {
             (Given::Leave, _) | (_, None) => {}

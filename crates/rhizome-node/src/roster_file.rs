@@ -8,8 +8,8 @@ use std::{fs, io};
 
 use rhizome_mesh::Roster;
 
-use crate::ConfigError;
-use crate::store::{Directory, Edition, GivenRoster, SaveError, Store};
+use crate::store::{Directory, Disk, Edition, GivenRoster, SaveError, Store, narrow_roster};
+use crate::{Config, ConfigError};
 
 /// Where a node's roster comes from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -37,12 +37,12 @@ impl RosterFiles {
         let given = GivenRoster::read(&Directory::unlocked(&self.data_dir))
             .map_err(|error| ConfigError::GivenRoster(given_path.clone(), error))?;
         let Some(GivenRoster { replaces, text }) = given else {
-            return Ok((parse(&self.file, &bytes)?, RosterSource::Operator));
+            return Ok((self.parse(&bytes)?, RosterSource::Operator));
         };
         let given = parse_given(&given_path, &text)?;
         let source = if replaces.is_of(&bytes) {
             RosterSource::Client
-        } else if parse(&self.file, &bytes)? == given {
+        } else if self.parse(&bytes)? == given {
             RosterSource::EditedFile
         } else {
             RosterSource::ClientDespiteEdit
@@ -52,7 +52,14 @@ impl RosterFiles {
 
     /// The file's roster, whatever a client has given.
     pub fn read_file(&self) -> Result<Roster, ConfigError> {
-        parse(&self.file, &self.bytes()?)
+        self.parse(&self.bytes()?)
+    }
+
+    fn parse(&self, bytes: &[u8]) -> Result<Roster, ConfigError> {
+        let roster = parse(&self.file, bytes)?;
+        let is_narrow = narrow_roster::is_narrow(&Directory::unlocked(&self.data_dir), bytes)
+            .map_err(|error| ConfigError::Read(self.data_dir.clone(), error))?;
+        Ok(if is_narrow { roster.narrowed() } else { roster })
     }
 
     /// Like [`read`](Self::read), but a user who may not enter the data directory gets the file's roster. Such a user
@@ -64,7 +71,7 @@ impl RosterFiles {
                 if is_denied(&error)
                     && fs::read_dir(&self.data_dir).as_ref().is_err_and(is_denied) =>
             {
-                Ok((self.read_file()?, RosterSource::Operator))
+                Ok((parse(&self.file, &self.bytes()?)?, RosterSource::Operator))
             }
             result => result,
         }
@@ -91,6 +98,19 @@ fn parse_given(path: &Path, text: &str) -> Result<Roster, ConfigError> {
     } else {
         parse(path, roster.to_toml().as_bytes())
     }
+}
+
+/// Has later starts read the roster file as this one has. It must come before the directory is migrated.
+pub(crate) fn keep_reading(config: &Config, disk: &dyn Disk) -> io::Result<()> {
+    narrow_roster::end_narrow(disk, &config.roster)?;
+    let file = config.roster_file.as_ref().filter(|_| narrow_roster::is_of_earlier_release(disk));
+    let Some(file) = file else { return Ok(()) };
+    let bytes = fs::read(file)?;
+    let is_narrowed = |wide: Roster| wide != *config.roster && wide.narrowed() == *config.roster;
+    if Roster::from_bytes(&bytes).is_ok_and(is_narrowed) {
+        narrow_roster::keep_narrow(disk, &bytes, &config.roster)?;
+    }
+    Ok(())
 }
 
 /// The edited file may come into force only after this. Otherwise undoing the edit would bring the given roster back.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rhizome_mesh::{BlockHash, BlockName, Height, Identity, Origin};
 use rhizome_node::{BlockError, Config, Entry, Layout, Node, Opening, Roster, Schedule};
-use rhizome_store::{Directory, Label, RECORDS_KEPT, Store};
+use rhizome_store::{Directory, Edition, GivenRoster, Label, RECORDS_KEPT, Store};
 
 const BLOCKS: &str = "blocks";
 
@@ -233,4 +233,38 @@ async fn a_start_that_disowns_blocks_abandons_only_those_that_the_old_release_ha
 async fn a_repeated_put_of_an_old_block_gets_no_released_block_abandoned() {
     let marks = abandoned_by_a_disowning_start(&[3]).await;
     assert!(!marks.contains(&4), "a released block is marked: {marks:?}");
+}
+
+/// 0.5.0 cut the generators of a roster that it saved, and read no more of them from a file.
+#[tokio::test]
+async fn nodes_that_had_one_roster_under_0_5_0_keep_it_until_the_file_is_edited() {
+    let dir = tempfile::tempdir().unwrap();
+    let files = lay_out("10", dir.path()).map(|config| config.pins_file.unwrap());
+    let load = || files.each_ref().map(|file| Config::load(file).unwrap());
+    let [_, relay] = load();
+    let file = relay.roster_file.unwrap();
+    let text = fs::read(&file).unwrap();
+    let wide = Roster::from_bytes(&text).unwrap();
+    let saved = wide.clone().narrowed();
+    assert_ne!(saved.digest(), wide.digest());
+    let given = GivenRoster { replaces: Edition::of(&text), text: saved.to_toml() };
+    fs::write(relay.data_dir.join(GivenRoster::FILE), given.to_bytes()).unwrap();
+
+    for _start in 0..2 {
+        for node in load().map(|config| Node::start(config).unwrap()) {
+            assert_eq!(node.roster().digest(), saved.digest());
+            node.reload().await.unwrap();
+            assert_eq!(node.roster().digest(), saved.digest());
+            node.stop().await;
+        }
+    }
+    // Once the producer has had the wider roster, going back to the old file must not disown its wider blocks.
+    let [producer, _] = load();
+    let producer = Node::start(producer).unwrap();
+    let edited = wide.clone().with_horizon(17.try_into().unwrap());
+    for roster in [edited, wide] {
+        fs::write(&file, roster.to_toml()).unwrap();
+        producer.reload().await.unwrap();
+        assert_eq!(producer.roster().digest(), roster.digest());
+    }
 }

@@ -48,6 +48,10 @@ impl Edition {
         Self(blake3::hash(value.to_string().as_bytes()))
     }
 
+    pub(super) fn as_bytes(&self) -> &[u8; 32] {
+        self.0.as_bytes()
+    }
+
     /// Whether the file says what it did. Release 0.4.0 took the hash of some valid files' bytes for their edition.
     pub fn is_of(self, file: &[u8]) -> bool {
         self == Self::of(file) || self.0 == blake3::hash(file)

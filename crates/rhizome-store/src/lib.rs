@@ -20,6 +20,7 @@
 //! claims                              the newest start of each producer
 //! segments                            what was signed of blocks whose streams have not ended
 //! roster, roster.mirror               the last roster that a client gave
+//! roster.narrow                       which roster file is still read as 0.5.0 read it
 //! ```
 //!
 //! A node runs without `neighbours`, `rates`, `entered` and `bulletins`. It asks other nodes again for what `skips` and
@@ -55,6 +56,7 @@ mod ledger;
 mod log;
 mod lookup;
 mod migration;
+pub mod narrow_roster;
 mod newest;
 mod outline;
 mod parts;

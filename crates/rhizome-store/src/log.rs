@@ -104,6 +104,12 @@ impl Log {
         }
     }
 
+    /// The oldest format that a readable label states.
+    pub fn format(disk: &dyn Disk) -> Option<u32> {
+        let label = |name| Label::decode(&read(disk, name, SLOT).ok()?);
+        [MIRROR, LOG].into_iter().filter_map(label).map(|label| label.format).min()
+    }
+
     pub fn label(&self) -> Label {
         self.label
     }

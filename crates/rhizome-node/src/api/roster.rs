@@ -32,6 +32,7 @@ pub struct PutOptions {
     disown: bool,
     sift: bool,
     seed: Option<Seed>,
+    signed_up_to: Option<u64>,
     number: Option<u64>,
 }
 
@@ -70,12 +71,13 @@ pub async fn put(
     body: Body,
 ) -> Result<Json<Taken>, Refusal> {
     let upload = Upload::read(&context.budget.uploads, &headers, body, MAX_BYTES).await?;
-    let Query(PutOptions { dry_run, disown, sift, seed, number }) = options.map_err(bad_query)?;
-    if sift != seed.is_some() {
-        let message = "`sift=true` and `seed` go together; the seed is 64 hex digits, the same at every node, and drawn after the entries were final";
+    let Query(PutOptions { dry_run, disown, sift, seed, signed_up_to, number }) =
+        options.map_err(bad_query)?;
+    if sift != seed.is_some() || !sift && signed_up_to.is_some() {
+        let message = "`sift=true` and `seed` go together, and `signed_up_to` needs them; the seed is 64 hex digits, the same at every node, and drawn after the entries were final";
         return Err(Refusal::new(StatusCode::BAD_REQUEST, "bad_query", message));
     }
-    let edits = RosterEdits { sift_with: seed.map(|Seed(seed)| seed), number };
+    let edits = RosterEdits { sift_with: seed.map(|Seed(seed)| seed), signed_up_to, number };
     let options = ReloadOptions { dry_run, disown, replace: false };
     let Upload { bytes, room } = upload.ok_or_else(|| too_large("a roster", MAX_BYTES))?;
     let change = async {

@@ -142,6 +142,11 @@ pub enum MemberFault {
         Member::MAX_SIGNERS
     )]
     Signers,
+    /// The entry would disown blocks that the member may have signed.
+    #[error(
+        "the member may have signed blocks up to height {0}, so `signers` may change only above that, and `generators` only grow"
+    )]
+    Disowning(u64),
     /// The stake is more than a roster file can hold.
     #[error("`stake` must be at most {}", Member::MAX_STAKE)]
     Stake,
@@ -298,6 +303,17 @@ impl Member {
             return Err(MemberFault::Generators);
         }
         Ok(())
+    }
+
+    /// Whether this entry admits all that the `former` one does at heights up to `last`, the terms aside.
+    pub(super) fn keeps_blocks_of(&self, former: &Member, last: u64) -> bool {
+        let signed = *former.term().start()..=last.min(*former.term().end());
+        let changes = self.signers.iter().chain(&former.signers).map(|signer| signer.first_height);
+        let mut heights = changes.chain([*signed.start()]).filter(|height| signed.contains(height));
+        !(self.producer && former.producer)
+            || signed.is_empty()
+            || self.generators.starts_with(&former.generators)
+                && heights.all(|height| self.signer_at(height) == former.signer_at(height))
     }
 
     /// Whether the entry proves that its link key is its own.

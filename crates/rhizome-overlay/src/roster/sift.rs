@@ -3,6 +3,7 @@
 use rhizome_link::PeerId;
 
 use super::{Claims, Member, MemberFault, Roster};
+use crate::names::PublicKey;
 
 impl Roster {
     /// Leaves only entries that [`Self::new`] takes, and returns the former positions and faults of the
@@ -15,11 +16,26 @@ impl Roster {
     ///
     /// Each newcomer gets its [salt](Member::salt) from `seed`, and members keep theirs, whatever the entries
     /// say. All nodes need the same `seed`, which nobody must have known while entries could be written.
+    ///
+    /// This takes no account of blocks, so a chain that has begun calls [`sift_after`](Self::sift_after).
     pub fn sift(
         members: &mut Vec<Member>,
         mtu: usize,
         last: Option<&Roster>,
         seed: [u8; 32],
+    ) -> Vec<(usize, MemberFault)> {
+        Self::sift_after(members, mtu, last, seed, |_| 0)
+    }
+
+    /// Like [`sift`](Self::sift), once members have blocks. `signed_up_to` gives the highest height that a member may have
+    /// signed under `last`, and must be alike at all nodes. A member whose entry would disown such a block stays
+    /// in with its old `generators` and `signers`.
+    pub fn sift_after(
+        members: &mut Vec<Member>,
+        mtu: usize,
+        last: Option<&Roster>,
+        seed: [u8; 32],
+        signed_up_to: impl Fn(&PublicKey) -> u64,
     ) -> Vec<(usize, MemberFault)> {
         let former =
             |member: &Member| last.and_then(|last| Some(last.member(last.find(&member.key)?)));
@@ -39,7 +55,16 @@ impl Roster {
             let id = PeerId(index as u32);
             member.salt =
                 former(&member).map_or_else(|| draw_salt(&seed, &member), |former| former.salt);
+            let changed =
+                former(&member).filter(|former| !member.keeps_blocks_of(former, u64::MAX));
+            let disowned = (changed.map(|former| (former, signed_up_to(&member.key))))
+                .filter(|&(former, signed)| !member.keeps_blocks_of(former, signed));
+            if let Some((former, _)) = disowned {
+                member.generators.clone_from(&former.generators);
+                member.signers.clone_from(&former.signers);
+            }
             let Err(fault) = claims.admit(id, &member, mtu) else {
+                faults.extend(disowned.map(|(_, signed)| (index, MemberFault::Disowning(signed))));
                 members.push(member);
                 continue;
             };

@@ -56,15 +56,26 @@ impl Grant {
 type Unfit = (Option<Grant>, String);
 
 impl Roster {
-    /// Reads a roster file that follows this roster, and [sifts](Self::sift) its entries with the `seed`.
-    ///
-    /// A member whose entry has gone bad stays with its last one, and gets its new stake and term. Otherwise a recent
-    /// leader could have its own blocks disowned, or the whole roster refused for that. The text must be TOML, and
-    /// the settings above the entries must be right.
+    /// Reads a roster file that follows this roster, and [sifts](Self::sift) its entries with the `seed`. This takes no
+    /// account of blocks, so a chain that has begun calls [`sift_next_after`](Self::sift_next_after).
     pub fn sift_next(
         &self,
         bytes: &[u8],
         seed: [u8; 32],
+    ) -> Result<(Roster, Vec<SiftedEntry>), RosterError> {
+        self.sift_next_after(bytes, seed, |_| 0)
+    }
+
+    /// Reads a roster file that follows this roster, and [sifts](Self::sift_after) its entries.
+    ///
+    /// A member whose entry has gone bad stays with its last one, and gets its new stake and term. Otherwise a recent
+    /// leader could have its own blocks disowned, or the whole roster refused for that. The text must be TOML, and
+    /// the settings above the entries must be right.
+    pub fn sift_next_after(
+        &self,
+        bytes: &[u8],
+        seed: [u8; 32],
+        signed_up_to: impl Fn(&PublicKey) -> u64,
     ) -> Result<(Roster, Vec<SiftedEntry>), RosterError> {
         let text = as_text(bytes)?;
         let parts = sections::split_off_entries(text);
@@ -87,7 +98,9 @@ impl Roster {
             written.extend(member.as_ref().map(|member| (index, member.key)));
             members.extend(member);
         }
-        for (place, mut fault) in Self::sift(&mut members, mtu, Some(self), seed) {
+        for (place, mut fault) in
+            Self::sift_after(&mut members, mtu, Some(self), seed, signed_up_to)
+        {
             if let MemberFault::Duplicate { other, .. } = &mut fault {
                 *other = written[*other as usize].0 as u32;
             }

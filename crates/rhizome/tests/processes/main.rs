@@ -50,6 +50,7 @@ mod python;
 mod rolling;
 mod roster_api;
 mod siege;
+mod sifting;
 mod signer;
 mod stalled_log;
 mod starts;
