@@ -101,6 +101,8 @@ pub struct Multicast<B: Backend> {
     served: Option<(Slot, Queued)>,
     /// A run that was made to share a send, and did not fit. Its packet numbers are set, so it goes next.
     sequel: Option<Outgoing>,
+    /// See [`set_narrow`](Self::set_narrow).
+    is_narrow: bool,
     /// Runs are being served for [parcels](Self::drain_parcels).
     serves_bare: bool,
     /// When the next upkeep is due if the node has work, until it is known to have some.
@@ -153,6 +155,7 @@ impl<B: Backend> Multicast<B> {
             slack: Slack::default(),
             served: None,
             sequel: None,
+            is_narrow: false,
             serves_bare: false,
             busy_upkeep: None,
         };

@@ -21,6 +21,7 @@ mod strangers;
 mod streaming;
 mod view;
 mod votes;
+mod widths;
 mod witnesses;
 
 use std::collections::VecDeque;

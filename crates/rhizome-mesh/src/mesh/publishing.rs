@@ -28,6 +28,7 @@ impl<B: Backend> Mesh<B> {
         note: Bytes,
         bytes: Bytes,
     ) -> Result<(), PublishError> {
+        self.review_width();
         let draft = self.producer.draft(height, (note, B::block_len(&bytes)), &self.multicast)?;
         self.check_leader(height)?;
         // An earlier epoch may have confirmed a block at a height that this node has closed.
@@ -156,6 +157,7 @@ impl<B: Backend> Mesh<B> {
         note: Bytes,
         bytes: Bytes,
     ) -> Result<(), PublishError> {
+        self.review_width();
         let draft = self.producer.draft(height, (note, B::block_len(&bytes)), &self.multicast)?;
         self.check_leader(height)?;
         let signing =

@@ -25,6 +25,7 @@ impl<B: Backend> Mesh<B> {
         note: Bytes,
     ) -> Result<StreamId, PublishError> {
         self.review_streams(now);
+        self.review_width();
         self.producer.draft(height, (note.clone(), 1), &self.multicast)?;
         self.check_leader(height)?;
         self.producer.check_height(height, &self.table)?;

@@ -224,6 +224,12 @@ impl View {
         others.map(describe).collect()
     }
 
+    /// The start of the digest of each other member's roster, as last reported.
+    pub fn rosters(&self) -> impl Iterator<Item = (PeerId, [u8; 8])> {
+        let others = self.log.iter().filter(|&(member, _)| member != self.me);
+        others.map(|(member, held)| (member, held.report.roster()))
+    }
+
     /// All that this node knows, with its `own` report as of now.
     pub fn reports(&self, now: Time, own: MemberReport, config: &Config) -> Reports {
         Reports { roster: config.roster.clone(), own, others: self.others(now) }

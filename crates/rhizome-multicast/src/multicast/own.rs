@@ -55,7 +55,13 @@ impl<B: Backend> Multicast<B> {
 
     /// The width of the pieces in such a [draft](Self::draft).
     pub fn width(&self, (format, begun): (Format, Option<usize>)) -> usize {
-        plan::width(format, begun, &self.config, &self.around)
+        let settled = begun.or(self.is_narrow.then(|| self.config.roster.width()));
+        plan::width(format, settled, &self.config, &self.around)
+    }
+
+    /// Whether new blocks keep to the roster's least width, because others may lack this node's further generators.
+    pub fn set_narrow(&mut self, is_narrow: bool) {
+        self.is_narrow = is_narrow;
     }
 
     /// For how long a block will fill the uplink, beyond the generations that were `streamed`. Blocks have lately come

@@ -143,6 +143,12 @@ impl SignedReport {
         MemberReport::parse(self.split().0).expect("the bytes were parsed when they were taken")
     }
 
+    /// The field [`roster`](MemberReport::roster) alone, which is quick to read.
+    pub fn roster(&self) -> [u8; 8] {
+        const AT: usize = 32 + 8 + 4 + 2;
+        std::array::from_fn(|at| self.0[AT + at])
+    }
+
     /// Whether the member that it names did sign it, for this network.
     pub fn is_signed<S: Signatures>(&self, network: &[u8; 32]) -> bool {
         let (fields, signature) = self.split();
