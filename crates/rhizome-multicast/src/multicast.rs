@@ -33,7 +33,7 @@ use std::time::Duration;
 use rand::rngs::{SmallRng, StdRng};
 use rand::{RngExt, SeedableRng};
 use rhizome_link::{Class, Pacer, PeerId, QUIET, Route, Sending, Time, ip_overhead};
-use rhizome_overlay::{Overlay, PublicKey, Role};
+use rhizome_overlay::{Overlay, PublicKey, Reply, Role};
 use rhizome_trace::Recorder;
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::{Advert, Frame, is_piece, may_wait};
@@ -345,7 +345,7 @@ impl<B: Backend> Multicast<B> {
         {
             return None;
         }
-        let next = self.overlay.poll_sending(now, out).or_else(|| {
+        let next = self.poll_links(now, out).or_else(|| {
             let route = self.messages.poll_transmit(out)?;
             let is_expendable = rhizome_link::is_direct_reply(out);
             Some(Sending { is_expendable, ..Sending::single(route, out.len()) })
@@ -355,6 +355,42 @@ impl<B: Backend> Multicast<B> {
         let headers = out.len() / sending.segment_size * ip_overhead(sending.route.remote);
         self.out.uplink.record_sent(now, out.len() + headers);
         Some(sending.into())
+    }
+
+    /// The overlay's next datagram, as far as the strangers' share allows.
+    fn poll_links(&mut self, now: Time, out: &mut Vec<u8>) -> Option<Sending> {
+        let strangers = &mut self.out.uplink.strangers;
+        loop {
+            let sending = self.overlay.poll_sending(now, out)?;
+            let to = sending.route.remote;
+            let bytes = out.len() + out.len() / sending.segment_size * ip_overhead(to);
+            if Reply::is_one(out) {
+                if !strangers.allow_at_door(now, bytes) {
+                    out.clear();
+                    continue;
+                }
+            } else if strangers.has_guests() {
+                let mut neighbours = self.around.neighbours.iter();
+                if let Some((slot, _)) = neighbours.find(|(_, peer)| peer.link.path.address == to) {
+                    strangers.record_control(now, slot, bytes);
+                }
+            }
+            return Some(sending);
+        }
+    }
+
+    /// The next control frame. A guest that has had its share of those goes without, as if they were lost.
+    fn poll_control(&mut self, now: Time) -> Option<Outgoing> {
+        loop {
+            let control = self.out.uplink.poll_control()?;
+            let strangers = &self.out.uplink.strangers;
+            let slot = || self.around.neighbours.slot_of(control.peer);
+            if !strangers.has_guests()
+                || slot().is_none_or(|slot| strangers.allows_control(now, slot))
+            {
+                return Some(control);
+            }
+        }
     }
 
     fn padding_at(&self) -> Time {
@@ -398,7 +434,7 @@ impl<B: Backend> Multicast<B> {
                 )
             });
         }
-        if let Some(control) = self.out.uplink.poll_control() {
+        if let Some(control) = self.poll_control(now) {
             if self.busy_upkeep.is_some()
                 && !may_wait(&control.frames)
                 && !Frame::parse(&control.frames).is_ok_and(|frame| frame.is_answer())
@@ -520,7 +556,9 @@ impl<B: Backend> Multicast<B> {
             if congestion.pacing_rate() < pace {
                 self.out.uplink.set_pace(now, congestion.pacing_rate());
             }
-            if trailing > 0 && outgoing.class == Class::Bulk {
+            if outgoing.class == Class::Control {
+                self.out.uplink.strangers.record_control(now, slot, bytes + trailing);
+            } else if trailing > 0 && outgoing.class == Class::Bulk {
                 // `serve` has counted the pieces as if they went whole.
                 let excess = (bytes + trailing).saturating_sub(outgoing.wire_bytes(to));
                 self.out.uplink.record_burst(now, slot, excess);
@@ -588,9 +626,10 @@ impl<B: Backend> Multicast<B> {
             self.around.congestion.pacing_rate(),
             &self.around.neighbours,
         );
-        if let Some(guests) = self.config.openness.followers {
+        if let Some(slots) = self.config.openness.followers {
             let rate = self.around.congestion.uplink_rate();
-            self.out.uplink.limit_guests(now, (rate, guests), &self.around.neighbours);
+            let guests = self.around.neighbours.iter().filter(|(_, peer)| peer.role == Role::Guest);
+            self.out.uplink.strangers.set_rate(now, (rate, slots), guests.map(|(slot, _)| slot));
         }
         let congestion = &self.around.congestion;
         let (uplink, downlink) = (congestion.uplink_rate(), congestion.downlink_rate());

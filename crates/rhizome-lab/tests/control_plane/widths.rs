@@ -35,6 +35,7 @@ fn further_generators_are_used_only_once_all_have_loaded_them() {
     let hosts = wide().with_positions(Positions::Given).with_finality(Finality::Host);
     for wide in [wide(), hosts] {
         let mut net = running(NODES, wide.clone().narrowed());
+        net.vouch(0, 0);
         for node in 0..NODES - 1 {
             load(&mut net, node, &wide);
             assert_eq!(spread(&mut net, node as u64 + 1), wide.width());

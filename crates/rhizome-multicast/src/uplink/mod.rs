@@ -10,6 +10,7 @@
 
 mod control;
 mod queue;
+mod strangers;
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -18,12 +19,12 @@ use rhizome_link::{
     BULK_OVERHEAD, Budget, CONTROL_OVERHEAD, Class, Grant, Offload, Pacer, PeerId, Route, Sending,
     Time, ip_overhead,
 };
-use rhizome_overlay::Role;
 use rhizome_wire::wire::{Frame, piece_wire_bytes};
 
 use self::control::Control;
 use self::queue::Queue;
 pub use self::queue::{Priority, Queued};
+use self::strangers::Strangers;
 use crate::job::BlockId;
 use crate::neighbours::Neighbours;
 use crate::slot::{Slot, SlotSet, Slots};
@@ -37,10 +38,6 @@ const NARROW_BURST: usize = 4 << 10;
 /// If there is none, its burst in milliseconds at the granted rate, so that a few generations at a time
 /// pass without delay.
 const WIDE_BURST_MS: u64 = 20;
-/// The guests of a member have one part in so many of its uplink, in equal shares.
-const GUESTS_SHARE: u64 = 2;
-/// A guest may save up its share for this many milliseconds, so that a small block does not wait for it.
-const GUEST_BURST_MS: u64 = 200;
 /// No run joins a send of this many datagrams, which is all that Linux takes in a call. On a path with a small MTU,
 /// the first fragments of a send all leave before the second ones, and a receiver keeps only twice as many.
 const FULL_SEND: usize = 64;
@@ -121,8 +118,6 @@ struct Outlet {
     queue: Queue,
     /// Holds the link to the rate that the neighbour grants, if it sets one.
     limit: Option<Pacer>,
-    /// Holds a guest to its share as well.
-    share: Option<Pacer>,
     /// Limits the rate of control frames that are sent in reply to the neighbour's.
     replies: Budget,
     /// The same for headers. The ranks of many small fetches would leave a returning node none.
@@ -146,6 +141,7 @@ pub struct Uplink {
     lead: Duration,
     control: Control,
     links: Slots<Outlet>,
+    pub(crate) strangers: Strangers,
     /// The neighbours whose bursts must wait.
     held: SlotSet,
     /// The bursts of old blocks must wait.
@@ -160,6 +156,7 @@ impl Uplink {
             lead: Duration::ZERO,
             control: Control::default(),
             links: Slots::default(),
+            strangers: Strangers::default(),
             held: SlotSet::default(),
             holds_old: false,
         }
@@ -169,7 +166,6 @@ impl Uplink {
         let link = Outlet {
             queue: Queue::default(),
             limit: None,
-            share: None,
             replies: Budget::per_second(500, 200),
             headers: Budget::per_second(400, 200),
             rations: Budget::per_second(16, 256),
@@ -182,6 +178,7 @@ impl Uplink {
 
     pub fn leave(&mut self, slot: Slot) {
         self.links.remove(slot);
+        self.strangers.leave(slot);
     }
 
     /// Sets the rate of the whole uplink.
@@ -203,17 +200,6 @@ impl Uplink {
                 pacer.set(now, bits_per_s, burst);
                 pacer
             });
-        }
-    }
-
-    /// Holds each guest to its share of an uplink with this rate and so many slots for guests.
-    pub fn limit_guests(&mut self, now: Time, (bits_per_s, slots): (u64, usize), all: &Neighbours) {
-        let rate = (bits_per_s / GUESTS_SHARE / slots.max(1) as u64).max(1);
-        let burst = (rate * GUEST_BURST_MS / 8000) as usize;
-        for (slot, _) in all.iter().filter(|(_, neighbour)| neighbour.role == Role::Guest) {
-            if let Some(link) = self.links.get_mut(slot) {
-                link.share.get_or_insert(Pacer::new(rate, burst)).set(now, rate, burst);
-            }
         }
     }
 
@@ -369,10 +355,10 @@ impl Uplink {
 
     /// Counts a burst against its link's limit.
     pub fn record_burst(&mut self, now: Time, slot: Slot, bytes: usize) {
-        let Some(link) = self.links.get_mut(slot) else { return };
-        for pacer in [&mut link.limit, &mut link.share].into_iter().flatten() {
-            pacer.spend(now, bytes);
+        if let Some(limit) = self.links.get_mut(slot).and_then(|link| link.limit.as_mut()) {
+            limit.spend(now, bytes);
         }
+        self.strangers.record_burst(now, slot, bytes);
     }
 
     /// Counts IP bytes of any kind against the whole uplink.
@@ -403,8 +389,7 @@ impl Uplink {
                     priority => priority,
                 };
                 let at = link.limit.as_ref().map_or(Time::ZERO, |limit| limit.ready_at(0));
-                let at = link.share.as_ref().map_or(at, |share| at.max(share.ready_at(0)));
-                Some((slot, priority, at))
+                Some((slot, priority, at.max(self.strangers.ready_at(slot))))
             },
         )
     }

@@ -123,6 +123,11 @@ impl Request {
 }
 
 impl<'a> Reply<'a> {
+    /// Whether a datagram of this node's own is a reply.
+    pub fn is_one(datagram: &[u8]) -> bool {
+        datagram.first() == Some(&REPLY)
+    }
+
     /// Reads a whole datagram.
     pub fn parse(mut datagram: &'a [u8]) -> Option<(Nonce, Reply<'a>)> {
         let rest = &mut datagram;
