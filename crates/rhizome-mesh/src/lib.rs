@@ -57,6 +57,7 @@ mod loads;
 mod produce;
 mod rechecks;
 mod search;
+mod twins;
 
 // What members say of themselves.
 mod view;

@@ -383,6 +383,16 @@ impl SignedHeader {
         BlockName { height: self.fields.height, hash: self.fields.hash }
     }
 
+    /// The name by which a search asks for the block under this very header. No block has such a hash.
+    pub fn exact_name(&self) -> BlockName {
+        BlockName { height: self.fields.height, hash: self.digest.into() }
+    }
+
+    /// Whether this header is what a search for `name` asks for.
+    pub fn answers(&self, name: BlockName) -> bool {
+        name == self.name() || name == self.exact_name()
+    }
+
     /// See [`Header::is_segment`].
     pub fn is_segment(&self) -> bool {
         self.fields.is_segment()

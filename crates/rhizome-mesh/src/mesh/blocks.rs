@@ -103,6 +103,7 @@ impl<B: Backend> Mesh<B> {
             if self.table.lacks(header.height()) && self.would_be_second(&header) {
                 self.table.cancel(now, header.name(), &mut self.multicast);
             }
+            self.note_admitted_twin(&header);
             self.table.list(now, header, born, &mut self.multicast);
             self.follow_table(now);
         }

@@ -19,7 +19,8 @@ use crate::answers;
 use crate::canvass::Own;
 use crate::epochs::Epochs;
 use crate::event::{Event, Fetched, NoBlock};
-use crate::search::{Dropped, Forged, Purpose};
+use crate::rechecks::ASK_AGAIN_AFTER;
+use crate::search::{self, Dropped, Forged, Purpose};
 use crate::table::Table;
 use crate::word::polls::{Holdings, OWN_TURN};
 
@@ -139,7 +140,7 @@ impl<B: Backend> Mesh<B> {
     }
 
     pub(super) fn handle_query(&mut self, now: Time, from: Sender, query: Query) {
-        let (name, holds) = (query.name, self.table.held(query.name).is_some());
+        let (name, holds) = (query.name, search::held(query.name, &self.table).is_some());
         match self.searches.handle_query::<B>(now, self.multicast.settings(), from, query, holds) {
             Ok(dropped) => {
                 let mut links = self.multicast.links();
@@ -159,10 +160,17 @@ impl<B: Backend> Mesh<B> {
             return self.refuse_headers(now, from, &[header]);
         };
         let offerer = (from.slot, self.multicast.neighbours().is_source(from.slot));
-        match self.searches.handle_offer::<B>(&self.table, offerer, hops, header) {
-            Ok(Some(name)) => self.search(now, name),
-            Ok(None) => {}
-            Err(Forged) => self.multicast.cut_off_forger(now, from.id),
+        for name in [header.name(), header.exact_name()] {
+            match self.searches.handle_offer::<B>(
+                &self.table,
+                offerer,
+                hops,
+                (name, header.clone()),
+            ) {
+                Ok(Some(name)) => self.search(now, name),
+                Ok(None) => {}
+                Err(Forged) => return self.multicast.cut_off_forger(now, from.id),
+            }
         }
     }
 
@@ -196,6 +204,8 @@ impl<B: Backend> Mesh<B> {
         stuck.extend(self.inquiries.unheard.overdue(now));
         self.inquiries.rechecks.review_unoffered(now, (&own, &self.inventories), &self.polls);
         self.inquiries.handle_upkeep(now, (&stuck, &own), &mut self.polls, &self.searches);
+        let screened = stuck.iter().filter_map(|&height| self.screened(now, height));
+        let screened = Vec::from_iter(screened.map(|name| (name.height, vec![name.hash])));
         let Mesh { inquiries, table, gate, .. } = self;
         let mut sought = inquiries.poll_sought(now, &mut self.polls, table, gate);
         sought.extend(inquiries.follow_leads(now, &self.polls, table, gate));
@@ -204,6 +214,7 @@ impl<B: Backend> Mesh<B> {
             (height, inherited.chain(self.epochs.names_to_copy(height)).collect())
         };
         sought.extend(inquiries.seek(now, stuck.iter().map(named).collect(), table, gate));
+        sought.extend(inquiries.seek(now, screened, table, gate));
         self.heir.review(now, &self.epochs, table);
         sought.extend(
             self.heir.poll_sought(now, (table, gate, &stuck), |name| self.searches.is_own(name)),
@@ -217,6 +228,21 @@ impl<B: Backend> Mesh<B> {
             self.multicast.ask(now, member, &Frame::NamesRequest(request));
         }
         self.send_canvasses(now);
+    }
+
+    /// What to search for if the listed block does not come, because the neighbours hold one whose header the judge has
+    /// refused. Nobody else need hold it yet, as when its producer is behind those neighbours.
+    fn screened(&self, now: Time, height: Height) -> Option<BlockName> {
+        let entry = self.table.listed(height).filter(|entry| entry.is_lacking())?;
+        let is_coming = entry
+            .transfer(self.multicast.transfers())
+            .is_some_and(|transfer| transfer.is_arriving(now));
+        let is_screened = self.gate.ignored_at(height).next().is_some()
+            && self.inventories.is_on_offer(height)
+            && now - entry.listed_at >= ASK_AGAIN_AFTER
+            && !is_coming;
+        let has_twin = self.gate.ignored_at(height).any(|hash| hash == entry.header.hash());
+        is_screened.then(|| if has_twin { entry.header.exact_name() } else { entry.header.name() })
     }
 
     fn send_canvasses(&mut self, now: Time) {

@@ -155,6 +155,7 @@ impl<B: Backend> Mesh<B> {
         inventories.request_headers(now, lacking, links);
         self.comparisons.handle_upkeep(now, (table, &self.disputes), links);
         self.disputes.handle_upkeep(now, table.floor(), links);
+        self.twins.handle_upkeep(now, table.floor(), links);
         let resent = self.producer.poll_resend(now, table, inventories, &self.multicast);
         self.events.extend(resent.map(|name| Event::Load { name }));
         self.fetcher.handle_upkeep(now, table, inventories, &mut self.multicast);

@@ -8,6 +8,7 @@ use rhizome_wire::wire::Frame;
 
 use super::Mesh;
 use crate::conflicts::Conflict;
+use crate::twins::are_twins;
 
 impl<B: Backend> Mesh<B> {
     /// Compares a neighbour's header with the others of its height. The gate deals with a false signature.
@@ -17,6 +18,37 @@ impl<B: Backend> Mesh<B> {
             && header.is_signed::<B>()
         {
             self.disputes.handle_signed(now, header, &self.table, &mut self.events);
+        }
+        // The gate has no use for a further header at a disputed height, but a neighbour's judge may.
+        let is_further_twin = self
+            .table
+            .listed(header.height())
+            .is_some_and(|entry| entry.is_disputed() && are_twins(&entry.header, header));
+        if is_further_twin
+            && !self.twins.has(header)
+            && !self.gate.has(header)
+            && self.table.fits(header)
+            && self.disputes.allow_check(now, from.slot)
+        {
+            self.gate.verify(from.id, header.clone(), None, &mut self.multicast);
+        }
+    }
+
+    /// Whoever holds a signed header's twin is to hear of the listed one, whatever the verdict here.
+    pub(super) fn note_twin_of(&mut self, signed: &SignedHeader) {
+        let listed = self.table.listed(signed.height()).map(|entry| &entry.header);
+        if let Some(listed) = listed.filter(|listed| are_twins(listed, signed)) {
+            self.twins.record(listed);
+        }
+    }
+
+    /// Passes a header on that the gate has admitted, if its twin is listed or has been refused.
+    pub(super) fn note_admitted_twin(&mut self, header: &SignedHeader) {
+        let listed = self.table.listed(header.height()).map(|entry| &entry.header);
+        if listed.is_some_and(|listed| are_twins(listed, header))
+            || self.gate.ignored_at(header.height()).any(|hash| hash == header.hash())
+        {
+            self.twins.record(header);
         }
     }
 

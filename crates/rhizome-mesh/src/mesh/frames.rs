@@ -177,6 +177,7 @@ impl<B: Backend> Mesh<B> {
             Frame::Header { age, header } => self.handle_header(now, from, age, header),
             Frame::HeaderRequest(heights) => {
                 self.disputes.handle_request(slot, &heights);
+                self.twins.handle_request(slot, &heights);
                 let (transfers, mut links) = self.multicast.transfers_and_links();
                 answers::headers(now, from, &heights, (&self.table, transfers), &mut links);
             }

@@ -55,6 +55,7 @@ use crate::produce::Producer;
 use crate::search::Searches;
 use crate::skip_survey::SkipSurvey;
 use crate::table::Table;
+use crate::twins::Twins;
 use crate::view::View;
 use crate::word::attestations::Relay;
 use crate::word::polls::{Polls, Sample};
@@ -81,6 +82,7 @@ pub struct Mesh<B: Backend> {
     bulletins: Bulletins,
     comparisons: Comparisons,
     disputes: Disputes,
+    twins: Twins,
     fetcher: Fetcher,
     inquiries: Inquiries,
     loads: Loads,
@@ -121,6 +123,7 @@ impl<B: Backend> Mesh<B> {
             bulletins: Bulletins::recover::<B>(&recovered.bulletins, &config.roster),
             comparisons: Comparisons::default(),
             disputes: Disputes::new(&recovered),
+            twins: Twins::default(),
             fetcher: Fetcher::new(around.downlink_rate()),
             inquiries: Inquiries::default(),
             loads: Loads::default(),

@@ -34,6 +34,7 @@ impl<B: Backend> Mesh<B> {
                 self.inventories.join(slot);
                 self.bulletins.join(slot);
                 self.disputes.join(slot);
+                self.twins.join(slot);
                 self.loads.join(slot);
                 self.searches.join(slot);
                 if let Some(neighbour) = self.multicast.neighbours().get(slot) {
@@ -48,6 +49,7 @@ impl<B: Backend> Mesh<B> {
                 self.searches.leave(slot);
                 self.view.leave(slot);
                 self.disputes.leave(slot);
+                self.twins.leave(slot);
                 self.gate.leave(slot);
                 if let Some(relay) = &mut self.strangers.relay {
                     relay.leave(slot);
@@ -115,6 +117,7 @@ impl<B: Backend> Mesh<B> {
     ) {
         if signed {
             self.disputes.handle_signed(now, &header, &self.table, &mut self.events);
+            self.note_twin_of(&header);
         }
         if self.gate.handle_verified(
             from,

@@ -116,8 +116,12 @@ fn a_node_pulls_for_a_neighbour_only_while_it_is_pulled_from_and_only_a_few_bloc
     let headers = [1, 2, 3].map(|height| header(height, 1000));
     for header in &headers {
         node.hear(0, node.flooded(peer(5), header.name()));
-        let taken =
-            node.searches.handle_offer::<Ristretto>(&node.table, (2, true), 0, header.clone());
+        let taken = node.searches.handle_offer::<Ristretto>(
+            &node.table,
+            (2, true),
+            0,
+            (header.name(), header.clone()),
+        );
         assert!(matches!(taken, Ok(Some(_))));
     }
     assert_eq!(node.run(0).1, [0; 0]);
@@ -144,7 +148,14 @@ fn neighbours_that_take_all_places_for_relays_leave_each_other_one_a_block() {
                 .is_ok()
         );
         assert!(
-            searches.handle_offer::<Ristretto>(table, (holder, true), 0, header.clone()).is_ok()
+            searches
+                .handle_offer::<Ristretto>(
+                    table,
+                    (holder, true),
+                    0,
+                    (header.name(), header.clone())
+                )
+                .is_ok()
         );
         searches.handle_feedback(at(0), slot, header.height(), header.tag());
     }
@@ -163,7 +174,9 @@ fn a_node_pulls_from_a_neighbour_that_seeks_the_block_too_but_not_from_one_that_
         for (slot, hops) in [(2, 0), (0, 1)] {
             let (table, header) = (&node.table, header.clone());
             assert!(
-                node.searches.handle_offer::<Ristretto>(table, (slot, true), hops, header).is_ok()
+                node.searches
+                    .handle_offer::<Ristretto>(table, (slot, true), hops, (header.name(), header))
+                    .is_ok()
             );
         }
         node.run(10).1
@@ -233,7 +246,11 @@ fn an_offered_header_with_a_false_signature_is_a_forgery() {
     let mut bytes = header.as_bytes().to_vec();
     *bytes.last_mut().unwrap() ^= 1;
     let forged = SignedHeader::parse(&bytes).unwrap();
-    assert!(node.searches.handle_offer::<Ristretto>(&node.table, (2, true), 0, forged).is_err());
+    assert!(
+        node.searches
+            .handle_offer::<Ristretto>(&node.table, (2, true), 0, (forged.name(), forged))
+            .is_err()
+    );
 }
 
 /// A forgery shows whether a signature was checked.
