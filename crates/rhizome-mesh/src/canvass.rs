@@ -350,7 +350,7 @@ impl Electorate<'_> {
     fn are_enough(self, reports: &[(PeerId, &Report)], with_me: bool) -> bool {
         let who = reports.iter().map(|&(member, report)| (member, report.post));
         if self.denies {
-            self.polls.is_quorum(who, with_me)
+            self.polls.may_deny() && self.polls.is_quorum(who, with_me)
         } else {
             self.polls.is_most(who, with_me)
         }

@@ -19,7 +19,7 @@ use rhizome_multicast::backend::Backend;
 use rhizome_multicast::slot::{Slot, Slots};
 use rhizome_overlay::PublicKey;
 use rhizome_wire::header::SignedHeader;
-use rhizome_wire::names::{BlockName, Height};
+use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::wire::Frame;
 
 use crate::conflicts::{Conflict, ConflictName, Conflicts};
@@ -213,6 +213,14 @@ impl Disputes {
             let side = hashes.iter().position(|&hash| hash == listed)?;
             Some(BlockName { height, hash: hashes[1 - side] })
         })
+    }
+
+    /// The blocks at a height whose signed headers this node has seen and remembers.
+    pub fn signed_at(&self, height: Height) -> BTreeSet<BlockHash> {
+        let disputed = self.conflicts.at(height).flat_map(|(conflict, ())| conflict.headers());
+        let headers = disputed.chain(self.seen.values().flatten());
+        let whole = headers.filter(|header| header.height() == height && !header.is_segment());
+        whole.map(SignedHeader::hash).collect()
     }
 
     /// The delivered blocks up to a height, highest first.

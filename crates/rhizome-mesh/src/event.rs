@@ -76,6 +76,8 @@ pub struct Recovered {
     pub floor: Height,
     /// The host has given a position before, so the node prunes nothing until the host gives one again.
     pub was_given_position: bool,
+    /// The last [`Event::Unproven`].
+    pub is_unproven: bool,
     /// The last [`Event::Entered`].
     pub entered: Vec<Span>,
     /// The last [`Event::Bulletins`].
@@ -212,6 +214,9 @@ pub enum Event {
     /// The host has given its first position since the start. Remember that as
     /// [`Recovered::was_given_position`].
     GivenPosition,
+    /// Whether the disk began with no block and has yet to catch up, so that its blocks do not show where the chain is.
+    /// Store that durably as [`Recovered::is_unproven`].
+    Unproven(bool),
     /// The delivered blocks whose heights the consensus has entered, highest first. After a restart
     /// they show where the chain was. Store the newest list durably, though nothing need wait for that.
     Entered(Vec<Span>),

@@ -46,6 +46,7 @@ mod answers;
 mod bulletins;
 mod canvass;
 mod comparisons;
+mod contenders;
 mod disputes;
 mod epochs;
 mod fetcher;

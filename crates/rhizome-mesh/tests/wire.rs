@@ -7,10 +7,10 @@ use rand::{RngExt, SeedableRng};
 use rhizome_codec::{Format, Geometry, Share, make_parity};
 use rhizome_mesh::backend::Signatures;
 use rhizome_mesh::wire::{
-    Advert, Advertised, AgedReport, Backlist, Bulletin, BulletinRequest, Bundle, Canvass,
-    EPOCH_PAGE, Feedback, Flood, Frame, Inventory, Lane, Mark, Name, Names, NamesRequest, Phase,
-    PieceHead, Poll, PollAnswer, Post, Query, RankReport, ReportList, ReportRequest, STRIPES,
-    Tallies, Tally, Voucher, Vouchers,
+    Advert, Advertised, AgedReport, Backlist, Bulletin, BulletinRequest, Bundle, Canvass, Contact,
+    Contacts, EPOCH_PAGE, Feedback, Flood, Frame, Inventory, Lane, Mark, Name, Names, NamesRequest,
+    Phase, PieceHead, Poll, PollAnswer, Post, Query, RankReport, ReportList, ReportRequest,
+    STRIPES, Tallies, Tally, Voucher, Vouchers,
 };
 use rhizome_mesh::{
     DeliveryTimes, Header, Height, Identity, Manifest, MemberReport, Ristretto, SignedHeader,
@@ -285,6 +285,8 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
                 is_settled: true,
                 is_cut: false,
                 is_firm: true,
+                is_sampled: false,
+                is_founding: false,
                 has_leap: false,
                 is_granted: false,
                 age: Duration::from_nanos(3),
@@ -385,6 +387,15 @@ fn optional_vectors() -> Vec<(&'static str, Vec<u8>)> {
         ("reports", Frame::Reports(vec![AgedReport { age_ms: 40, report: member_report() }])),
         ("address-test", Frame::AddressTest(7)),
         ("address-proof", Frame::AddressProof(7)),
+        (
+            "contacts",
+            Frame::Contacts(Contacts {
+                stamp: 9,
+                echo: 8,
+                held: vec![Height(5)..=Height(7)],
+                all: vec![Contact { key: [6; 8], age: Duration::from_millis(3), is_empty: true }],
+            }),
+        ),
     ])
 }
 

@@ -226,7 +226,10 @@ impl Neighbours {
         if self.is_open(slot)
             && (frame.is_question()
                 || frame.is_answer()
-                || matches!(frame, Frame::Message(_) | Frame::Forward(_) | Frame::Vouchers(_)))
+                || matches!(
+                    frame,
+                    Frame::Message(_) | Frame::Forward(_) | Frame::Vouchers(_) | Frame::Contacts(_)
+                ))
         {
             return false;
         }
@@ -417,6 +420,7 @@ impl Neighbours {
             | Frame::Inventory(_)
             | Frame::Fingerprints(_)
             | Frame::Doubt { .. }
+            | Frame::Contacts(_)
             | Frame::Unknown { .. } => true,
         }
     }

@@ -121,12 +121,12 @@ fn equal_members_win_one_seat_each_and_a_newcomer_displaces_one_at_most() {
 #[test]
 fn one_sample_gives_away_neither_another_nor_the_public_lot() {
     let many = roster(members(&[1; 200], 1));
-    let [own, other] = [1, 2].map(|seed| many.sample(&[seed; 32]));
+    let [own, other] = [1, 2].map(|seed| many.sample(&[seed; 32], 1));
     assert_eq!((own.len(), own.total()), (64, 64));
     for known in [other, many.stakeholders()] {
         assert!(own.weight(|key| known.contains(key)) < 40);
     }
-    assert_eq!(roster(members(&[1; 64], 1)).sample(&[1; 32]).len(), 64);
+    assert_eq!(roster(members(&[1; 64], 1)).sample(&[1; 32], 1).len(), 64);
 }
 
 #[test]

@@ -11,6 +11,7 @@
 //! neighbours                          whom to dial first
 //! rates                               how fast the node's line was
 //! given-position                      empty; the node's host gives it the position
+//! unproven                            empty; the directory began with no block, and has yet to catch up
 //! entered                             the blocks whose heights the consensus has entered
 //! bulletins                           what the keepers have last signed of the position
 //! leaders                             the leaders that the host has named
@@ -306,6 +307,7 @@ impl Store {
             rates,
             released: self.remembered_released(),
             was_given_position,
+            is_unproven: self.is_unproven()?,
             entered,
             bulletins,
             leaders: self.remembered_leaders(),

@@ -22,6 +22,7 @@ const NEIGHBOURS: &str = "neighbours";
 const RATES: &str = "rates";
 const CONFIRMED: &str = "confirmed";
 const GIVEN_POSITION: &str = "given-position";
+const UNPROVEN: &str = "unproven";
 const BULLETINS: &str = "bulletins";
 const LEADERS: &str = "leaders";
 const MAX_LEADERS_BYTES: usize = 8 << 20;
@@ -70,15 +71,36 @@ impl Store {
 
     /// Notes that the host gives positions. The file's presence is the note.
     pub fn remember_given_position(&self) -> io::Result<()> {
-        let created = self.disk.open(GIVEN_POSITION).and_then(|file| file.sync());
-        self.record_write(GIVEN_POSITION, created.and_then(|()| self.disk.sync_dir("")))
+        self.set_mark(GIVEN_POSITION, true)
     }
 
     pub(super) fn was_given_position(&self) -> io::Result<bool> {
-        match Lookup::from(self.disk.read(GIVEN_POSITION, 0)) {
+        self.has_mark(GIVEN_POSITION)
+    }
+
+    /// Notes in the same way whether the directory began with no block, and has yet to catch up.
+    pub fn remember_unproven(&self, is_unproven: bool) -> io::Result<()> {
+        self.set_mark(UNPROVEN, is_unproven)
+    }
+
+    pub(super) fn is_unproven(&self) -> io::Result<bool> {
+        self.has_mark(UNPROVEN)
+    }
+
+    fn set_mark(&self, name: &'static str, is_set: bool) -> io::Result<()> {
+        let changed = if is_set {
+            self.disk.open(name).and_then(|file| file.sync())
+        } else {
+            self.disk.remove(name)
+        };
+        self.record_write(name, changed.and_then(|()| self.disk.sync_dir("")))
+    }
+
+    fn has_mark(&self, name: &'static str) -> io::Result<bool> {
+        match Lookup::from(self.disk.read(name, 0)) {
             Lookup::Found(_) | Lookup::Damaged(_) => Ok(true),
             Lookup::Absent => Ok(false),
-            Lookup::Unknown(error) => Err(unreadable(GIVEN_POSITION, &error)),
+            Lookup::Unknown(error) => Err(unreadable(name, &error)),
         }
     }
 

@@ -271,6 +271,7 @@ impl Host for Memory {
             | FromMesh::Discard { .. }
             | FromMesh::Overtaken { .. }
             | FromMesh::GivenPosition
+            | FromMesh::Unproven(_)
             | FromMesh::Entered(_)
             | FromMesh::Bulletins(_)
             | FromMesh::Message(_)

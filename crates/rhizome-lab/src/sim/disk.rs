@@ -111,6 +111,7 @@ impl Disk {
             | Write::Rates(_)
             | Write::Released(_)
             | Write::GivenPosition
+            | Write::Unproven(_)
             | Write::Entered(_)
             | Write::Skips(_)
             | Write::Bulletins(_) => self.finishing.insert(self.threads[thread].max(now), request),

@@ -38,6 +38,7 @@ pub(super) struct Store {
     rates: Rates,
     released: u64,
     was_given_position: bool,
+    is_unproven: bool,
     entered: Vec<Span>,
     bulletins: Bytes,
     skips: Bytes,
@@ -84,6 +85,7 @@ impl Store {
             rates: Rates::default(),
             released: 0,
             was_given_position: false,
+            is_unproven: false,
             entered: Vec::new(),
             bulletins: Bytes::new(),
             skips: Bytes::new(),
@@ -126,6 +128,7 @@ impl Store {
             rates,
             released: self.released,
             was_given_position,
+            is_unproven: self.is_unproven,
             entered,
             bulletins: self.bulletins.clone(),
             leaders: Bytes::new(),
@@ -256,6 +259,7 @@ impl Store {
                 self.ledger.conflict(&conflict).into_iter().for_each(|fact| self.append(fact))
             }
             Write::Note(Note::Prune { height, last_block }) => self.prune(height, last_block),
+            Write::Unproven(is_unproven) => self.is_unproven = is_unproven,
             Write::GivenPosition => self.was_given_position = true,
             Write::Note(Note::CutOff(cut_off)) => self.record_cut_off(cut_off),
             Write::Neighbours(keys) => self.neighbours = keys,

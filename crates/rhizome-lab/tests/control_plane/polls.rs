@@ -367,6 +367,8 @@ fn one_members_false_floor_stops_no_denial() {
         is_settled: true,
         is_cut: false,
         is_firm: true,
+        is_sampled: false,
+        is_founding: false,
         has_leap: false,
         is_granted: false,
         age,

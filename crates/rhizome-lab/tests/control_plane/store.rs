@@ -101,6 +101,7 @@ impl Store {
             neighbours: disk.neighbours.clone(),
             released: disk.released.0,
             was_given_position: disk.was_given_position,
+            is_unproven: disk.is_unproven,
             entered: disk.entered.clone(),
             bulletins: disk.bulletins.clone(),
             skips: disk.skips.clone(),

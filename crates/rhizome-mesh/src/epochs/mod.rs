@@ -82,6 +82,10 @@ pub(crate) struct Epochs {
     unsaved: Option<Unsaved>,
     /// When this node last saw a handover end.
     handed_over_at: Option<Time>,
+    /// Once it is in no roster, this node is an open follower.
+    has_bootstrap: bool,
+    /// It is one now. No member hears it, so it keeps its record and takes no part.
+    is_open_follower: bool,
     /// Whether this node follows epochs at all, by its roster.
     is_active: bool,
     /// Finality is the host's. The node keeps its record, and to the others it is down.
@@ -134,6 +138,8 @@ impl Epochs {
             may_be_restored: false,
             record: Record::decode(&recovered.epoch),
             unsaved: None,
+            has_bootstrap: config.openness.bootstrap.is_some(),
+            is_open_follower: false,
             is_active: false,
             is_dormant: false,
             is_hidden: false,
@@ -179,14 +185,28 @@ impl Epochs {
     /// The epoch's witnesses. With no epoch, those that the roster wishes for at this node's next height.
     pub fn office(&self) -> Office<'_> {
         Office {
-            post: self.post(),
+            post: if self.is_watching() && self.epoch().is_none() {
+                self.post()
+            } else {
+                self.place()
+            },
             witnesses: self.epoch().map_or(&self.wishes.filed().set, |epoch| &epoch.witnesses),
             predecessors: (self.epoch().map(|epoch| &epoch.predecessors))
                 .filter(|_| matches!(self.abandoned, Some((_, true)))),
         }
     }
 
+    /// Whether this node has no disk. It then only learns from the others' posts whose word to go by: it founds no epoch,
+    /// takes no office, and tells of neither.
+    pub fn is_watching(&self) -> bool {
+        self.origin == Origin::Memory
+    }
+
     pub fn post(&self) -> Post {
+        if self.is_watching() { Post::default() } else { self.place() }
+    }
+
+    fn place(&self) -> Post {
         if !self.is_active {
             return Post::default();
         }
@@ -262,7 +282,7 @@ impl Epochs {
     }
 
     pub fn status(&self) -> Option<EpochStatus> {
-        let (epoch, own) = (self.epoch()?, self.post());
+        let (epoch, own) = (self.epoch().filter(|_| !self.is_watching())?, self.post());
         // Its successors may still copy from it, but it hears too few of them to say who is up.
         if self.is_leaving && !epoch.witnesses.contains(&self.me) {
             return None;
@@ -335,11 +355,18 @@ impl Epochs {
         let standing = roster.standing_of(&self.me);
         self.is_leaving = standing != Standing::Public
             && !roster.find(&self.me).is_some_and(|me| roster.member(me).producer);
+        self.is_hidden = standing != Standing::Public;
+        let is_open_follower = self.has_bootstrap && standing == Standing::Follower;
         let takes_part =
             !self.is_leaving || kept.is_some_and(|record| record.phase == Phase::InOffice);
-        self.is_active =
-            self.origin != Origin::Memory && takes_part && (roster.has_epochs() || kept.is_some());
-        self.is_hidden = standing != Standing::Public;
+        self.is_active = if self.is_watching() {
+            !self.is_hidden && roster.has_epochs()
+        } else {
+            takes_part && !is_open_follower && (roster.has_epochs() || kept.is_some())
+        };
+        if std::mem::replace(&mut self.is_open_follower, is_open_follower) && !is_open_follower {
+            self.return_to_record(now);
+        }
         if self.epoch().is_none() {
             self.copy = None;
         }
@@ -554,7 +581,7 @@ impl Epochs {
         requests: &mut Vec<(PublicKey, Frame<'static>)>,
     ) -> Option<Epoch> {
         let own = self.epoch();
-        if let Some(genesis) = &self.genesis
+        if let Some(genesis) = self.genesis.as_ref().filter(|_| !self.is_watching())
             && own.is_none_or(|own| own.number < genesis.number)
         {
             return Some(genesis.clone());
@@ -638,7 +665,7 @@ impl Epochs {
     /// That epoch, once enough members wish for it too.
     fn wished_epoch(&self, now: Time) -> Option<Epoch> {
         let (own, wish) = (self.post(), &self.wishes.told().set);
-        if own.epoch != NONE && !own.has_taken_office() || self.objects() {
+        if own.epoch != NONE && !own.has_taken_office() || self.objects() || self.is_watching() {
             return None;
         }
         let next = self.epoch_for_wish()?;
@@ -679,7 +706,8 @@ impl Epochs {
     }
 
     fn is_candidate(&self) -> bool {
-        (self.phase() != Phase::InOffice || self.is_returning || self.rest().is_some())
+        !self.is_watching()
+            && (self.phase() != Phase::InOffice || self.is_returning || self.rest().is_some())
             && self.epoch().is_some_and(|epoch| epoch.witnesses.contains(&self.me))
     }
 
@@ -752,6 +780,9 @@ impl Epochs {
 
     /// Whether this node needs posts beyond those that the answers to its polls bring.
     fn is_listening(&self, now: Time) -> bool {
+        if self.is_watching() {
+            return now < self.call_until;
+        }
         let Some(epoch) = self.epoch() else { return true };
         let wish = &self.wishes.told().set;
         let has_a_say = epoch.witnesses.contains(&self.me) || wish.contains(&self.me);
@@ -837,5 +868,8 @@ impl Epochs {
 
     fn save(&mut self, now: Time, record: Record) {
         self.unsaved = Some(Unsaved { record, due_at: Some(now) });
+        if self.is_watching() {
+            self.handle_saved(now, true);
+        }
     }
 }

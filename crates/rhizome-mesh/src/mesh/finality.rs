@@ -40,12 +40,12 @@ impl<B: Backend> Mesh<B> {
 
     /// Whether the node may ever say that a block does not exist. Only witnesses can show that.
     pub fn may_deny(&self) -> bool {
-        self.roster().finality() == Finality::Witnesses
+        self.polls.may_deny()
     }
 
     /// Without witnesses, nothing but the host or the clock says that the chain is not far ahead.
     pub(super) fn has_its_position(&self) -> Result<(), NotReady> {
-        let is_known = self.table.position().told().is_some() || self.roster().clock().is_some();
+        let is_known = self.table.position().is_known() || self.roster().clock().is_some();
         match self.roster().finality() {
             Finality::Host if !is_known => Err(NotReady::NotTold),
             Finality::Host | Finality::Witnesses => Ok(()),

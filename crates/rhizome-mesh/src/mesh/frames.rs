@@ -210,6 +210,7 @@ impl<B: Backend> Mesh<B> {
                 }
             }
             Frame::Vouchers(vouchers) => self.handle_vouchers(now, from, vouchers),
+            Frame::Contacts(contacts) => self.polls.handle_contacts(now, peer, contacts),
             Frame::Challenge(challenge) => {
                 if let Some(relay) = &mut self.strangers.relay {
                     relay.handle_challenge(slot, challenge);

@@ -42,6 +42,7 @@ use crate::bulletins::Bulletins;
 use crate::canvass::Canvasses;
 use crate::comparisons::Comparisons;
 use crate::config::{Config, ConfigError};
+use crate::contenders::Contenders;
 use crate::disputes::Disputes;
 use crate::epochs::Epochs;
 use crate::event::{Event, Recovered};
@@ -81,6 +82,7 @@ pub struct Mesh<B: Backend> {
     skip_survey: SkipSurvey,
     bulletins: Bulletins,
     comparisons: Comparisons,
+    contenders: Contenders,
     disputes: Disputes,
     twins: Twins,
     fetcher: Fetcher,
@@ -122,6 +124,7 @@ impl<B: Backend> Mesh<B> {
             inventories: Inventories::new(now, &config),
             bulletins: Bulletins::recover::<B>(&recovered.bulletins, &config.roster),
             comparisons: Comparisons::default(),
+            contenders: Contenders::default(),
             disputes: Disputes::new(&recovered),
             twins: Twins::default(),
             fetcher: Fetcher::new(around.downlink_rate()),

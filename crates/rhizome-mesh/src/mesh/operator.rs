@@ -163,7 +163,7 @@ impl<B: Backend> Mesh<B> {
             now,
             (&self.config, self.multicast.around()),
             self.epochs.office(),
-            next_height,
+            &Holdings { table: &self.table, gate: &self.gate },
         );
         self.reconsider_headers(now);
         self.follow_table(now);

@@ -10,9 +10,10 @@ use rhizome_wire::wire::{Frame, MAX_HEIGHTS, Phase, Poll, Vouchers};
 
 use super::Mesh;
 use crate::config::READY_WINDOW;
+use crate::event::Event;
 use crate::report::NotReady;
 use crate::table::Entry;
-use crate::word::polls::{Holdings, Word};
+use crate::word::polls::Holdings;
 
 impl<B: Backend> Mesh<B> {
     /// Whether the node has neighbours, and has the newest blocks that were confirmed anywhere up to 5 s ago,
@@ -21,7 +22,8 @@ impl<B: Backend> Mesh<B> {
         self.has_its_position()?;
         let word = self.polls.word(now);
         // One of several producers could otherwise keep its neighbours waiting for blocks that never come.
-        let is_proven = word == Ok(Word::Settled) && self.config.roster.producers().len() > 1;
+        let is_proven =
+            word.is_ok_and(|word| word.is_settled) && self.config.roster.producers().len() > 1;
         // A live block that is on its way makes no node unready, and so its header must not.
         let lagging = usize::from(self.inventories.may_lag_by_loss(now));
         self.is_level_with_neighbours(now, (READY_WINDOW, lagging), |entry| {
@@ -123,6 +125,18 @@ impl<B: Backend> Mesh<B> {
         }
         self.send_polls(now);
         self.send_vouchers(now);
+        self.send_contacts(now);
+        self.events
+            .extend(self.polls.poll_mark(self.config.roster.finality()).map(Event::Unproven));
+    }
+
+    fn send_contacts(&mut self, now: Time) {
+        let (roster, mut links) = (&self.config.roster, self.multicast.links());
+        let neighbours = links.neighbours.iter().map(|(_, neighbour)| neighbour.id);
+        let members = neighbours.filter(|&id| roster.standing(id) != Standing::Follower);
+        for (peer, contacts) in self.polls.poll_contacts(now, &self.table, members) {
+            links.send(peer, &Frame::Contacts(contacts));
+        }
     }
 
     fn send_vouchers(&mut self, now: Time) {

@@ -6,8 +6,8 @@ use rhizome_multicast::messages::ReplyPath;
 use rhizome_multicast::slot::Sender;
 use rhizome_overlay::Standing;
 use rhizome_wire::wire::{
-    Attestation, AttestationRequest, Attestations, Digest, Frame, MAX_SPAN_BYTES, Phase, Poll,
-    PollAnswer, Post, Token, fitting_spans,
+    Attestation, AttestationRequest, Attestations, Digest, Frame, MAX_SPAN_BYTES, Poll, PollAnswer,
+    Token, fitting_spans,
 };
 
 use super::Mesh;
@@ -18,8 +18,9 @@ use crate::word::polls::Holdings;
 pub(super) struct Strangers {
     /// Only at a node that is open to strangers.
     pub relay: Option<Box<Relay>>,
-    /// As of the roster in force and the witnesses with this digest. A public lot takes a hash for each member.
-    attesters: Option<(Digest, Attesters)>,
+    /// As of the roster in force, the witnesses with this digest and this run of terms. A public lot takes a hash for
+    /// each member.
+    attesters: Option<((Digest, usize), Attesters)>,
     /// As a witness. Each member with guests asks for one signature a second.
     signatures: Budget,
 }
@@ -38,9 +39,11 @@ impl Strangers {
 impl<B: Backend> Mesh<B> {
     fn attesters(&mut self) -> &Attesters {
         let (witnesses, known) = (self.epochs.office().witnesses, &mut self.strangers.attesters);
-        let digest = witnesses.digest();
-        known.take_if(|(of, _)| *of != digest);
-        &known.get_or_insert_with(|| (digest, Attesters::of(self.table.roster(), witnesses))).1
+        let roster = self.table.roster();
+        let height = Holdings { table: &self.table, gate: &self.gate }.panel_height();
+        let chosen_by = (witnesses.digest(), roster.terms().run_of(height.0));
+        known.take_if(|(of, _)| *of != chosen_by);
+        &known.get_or_insert_with(|| (chosen_by, Attesters::of(roster, witnesses, height))).1
     }
 
     pub(super) fn review_strangers(&mut self, now: Time) {
@@ -97,7 +100,7 @@ impl<B: Backend> Mesh<B> {
     ) -> Option<Attestation> {
         let AttestationRequest { office, root, room } = request;
         let (post, me) = (self.epochs.post(), self.config.identity.key());
-        let has_vote = post.is_in_office() || post.phase == Phase::Diskless;
+        let has_vote = self.polls.has_vote(&post) || self.polls.is_of_sample();
         let attesters = self.attesters();
         let seat = attesters.seat_of(&me).filter(|_| has_vote && attesters.office == office)?;
         if !self.roster().can_attest() || !self.strangers.signatures.take(now) {
@@ -159,28 +162,8 @@ impl<B: Backend> Mesh<B> {
             return self.multicast.cut_off_forger(now, from.id);
         };
         let own = Holdings { table: &self.table, gate: &self.gate };
-        for (key, as_of, attestation) in news {
-            let Attestation { is_settled, is_cut, has_leap, needs, floor, held, used, .. } =
-                attestation;
-            let wish = self.epochs.filed_wish();
-            let answer = PollAnswer {
-                stamp: self.polls.stamp(as_of),
-                post: Post { phase: Phase::Established, epoch: office, wish, ..Post::default() },
-                is_settled,
-                is_cut,
-                is_firm: true,
-                is_granted: true,
-                has_leap,
-                age: Default::default(),
-                clock: None,
-                floor,
-                needs,
-                held,
-                used,
-            };
-            if let Some(witness) = self.table.roster().find(&key) {
-                self.polls.handle_answer(now, witness, &answer, &own);
-            }
+        for attested in news {
+            self.polls.handle_attestation(now, attested, &own);
         }
     }
 }

@@ -22,12 +22,12 @@ impl<B: Backend> Mesh<B> {
     /// This node's epoch. It has none at first, nor if it has no disk, is neither public nor a producer, or is in a
     /// roster that [cannot form one](crate::Roster::has_epochs).
     pub fn epoch(&self) -> Option<&Epoch> {
-        self.epochs.epoch()
+        self.epochs.epoch().filter(|_| !self.epochs.is_watching())
     }
 
     /// The same, or the one that it was in when finality went to the host.
     pub fn last_epoch(&self) -> Option<&Epoch> {
-        self.epochs.epoch().or(self.epochs.dormant())
+        self.epochs.epoch().or(self.epochs.dormant()).filter(|_| !self.epochs.is_watching())
     }
 
     /// The epoch's witnesses. With no epoch, those that the roster wishes for.

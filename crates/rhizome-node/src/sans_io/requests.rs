@@ -67,6 +67,8 @@ pub enum Write {
     },
     /// After a restart, wait for the host's position before pruning.
     GivenPosition,
+    /// Whether the disk began with no block, and has yet to catch up.
+    Unproven(bool),
     /// Where the chain was, for after a restart.
     Entered(Vec<Span>),
     /// What the keepers said of that.
@@ -133,6 +135,7 @@ impl Requests {
                 (Live, Write::Note(Note::Prune { height: height.0, last_block: last_block.0 }))
             }
             Event::GivenPosition => (CatchUp, Write::GivenPosition),
+            Event::Unproven(is_unproven) => (Live, Write::Unproven(is_unproven)),
             Event::Bulletins(bytes) => (CatchUp, Write::Bulletins(bytes)),
             Event::Skips(bytes) => (CatchUp, Write::Skips(bytes)),
             Event::Epoch(bytes) => (Live, Write::Epoch(bytes)),

@@ -20,12 +20,20 @@ impl Roster {
 
     /// The same for all public members, whatever their terms and the producers' lists.
     pub fn stakeholders(&self) -> WitnessSet {
-        self.sample(&self.network_id())
+        let staked = self.public_members().filter(|member| member.stake > 0);
+        seated(staked.collect(), &self.network_id())
     }
 
-    /// The same by another lot, which nobody can work out without the seed.
-    pub fn sample(&self, seed: &[u8; 32]) -> WitnessSet {
-        seated(self.public_members().filter(|member| member.stake > 0).collect(), seed)
+    /// The same without the producers of other terms than that of a height, and by a lot which nobody can work out
+    /// without the seed.
+    pub fn sample(&self, seed: &[u8; 32], height: u64) -> WitnessSet {
+        let staked = self.public_members().filter(|member| member.stake > 0);
+        seated(self.without_other_terms(staked.collect(), height), seed)
+    }
+
+    /// All members, without the producers of other terms than that of a height.
+    pub fn in_term(&self, height: u64) -> impl Iterator<Item = &Member> {
+        self.without_other_terms(self.ids().map(|id| self.member(id)).collect(), height).into_iter()
     }
 
     /// Whether the [wish](Self::wish) at a height is the producers' list of `witnesses`.
@@ -70,18 +78,18 @@ impl Roster {
         }
         let staked = self.public_members().filter(|member| member.stake > 0);
         let listed = self.common_witnesses(height).unwrap_or_default();
+        let chosen = Vec::from_iter(staked.clone().filter(|member| listed.contains(&member.key)));
+        if chosen.is_empty() { self.without_other_terms(staked.collect(), height) } else { chosen }
+    }
+
+    /// Leaves the producers that are not in office at a height out of some members, unless none would be left.
+    fn without_other_terms<'a>(&self, members: Vec<&'a Member>, height: u64) -> Vec<&'a Member> {
         let in_office: BTreeSet<_> =
             self.next_in_office(height).map(|id| self.member(id).key).collect();
-        // Two witnesses could spare nobody, so of three a standby stays.
-        let are_three = staked.clone().take(4).count() == 3;
-        let choices: [&dyn Fn(&Member) -> bool; 3] = [
-            &|member| listed.contains(&member.key),
-            &|member| are_three || !member.producer || in_office.contains(&member.key),
-            &|_| true,
-        ];
-        let mut choices =
-            choices.iter().map(|passes| Vec::from_iter(staked.clone().filter(|m| passes(m))));
-        choices.find(|chosen| !chosen.is_empty()).unwrap_or_default()
+        let stays = |member: &&Member| !member.producer || in_office.contains(&member.key);
+        let chosen = Vec::from_iter(members.iter().copied().filter(stays));
+        // Two could spare nobody, so of three a standby stays.
+        if chosen.is_empty() || members.len() == 3 { members } else { chosen }
     }
 
     /// The public members that every producer in office lists as its witnesses, with or without itself. A list of

@@ -7,6 +7,7 @@ mod attestations;
 mod bulletin;
 mod bundle;
 mod canvass;
+mod contacts;
 mod epoch;
 mod feedback;
 mod inventory;
@@ -33,6 +34,7 @@ pub use attestations::{
 pub use bulletin::{Bulletin, BulletinRequest};
 pub use bundle::{Bundle, frames_in};
 pub use canvass::{Canvass, Tallies, Tally};
+pub use contacts::{Contact, Contacts};
 pub use epoch::{Digest, EPOCH_PAGE, Phase, Post};
 pub use feedback::{Feedback, MAX_REPORTS, RankReport};
 pub use inventory::find;
@@ -88,6 +90,7 @@ const REPORT_REQUEST: u8 = 0x43;
 const REPORT_LIST: u8 = 0x44;
 const REPORTS: u8 = 0x45;
 const ADDRESS_TEST: u8 = 0x46;
+const CONTACTS: u8 = 0x4c;
 /// All kinds from this one on are a piece with a short head.
 const SHORT_PIECE: u8 = 0x80;
 /// The kinds that later releases may send without asking. Any other needs a version or a feature.
@@ -118,6 +121,7 @@ pub fn may_wait(payload: &[u8]) -> bool {
                     | BACKLIST
                     | FINGERPRINTS
                     | VOUCHERS
+                    | CONTACTS
                     | CHALLENGE
                     | ATTESTATIONS
                     | REPORT_REQUEST..=REPORTS)
@@ -218,6 +222,8 @@ pub enum Frame<'a> {
     PollAnswer(PollAnswer),
     /// What witnesses have signed of the blocks that they hold.
     Vouchers(Vouchers),
+    /// The members that the sender is in touch with.
+    Contacts(Contacts),
     /// Asks a witness to sign what it holds.
     AttestationRequest(AttestationRequest),
     /// What the sender holds, signed with the request's root.
@@ -322,6 +328,7 @@ impl<'a> Frame<'a> {
             POLL => Frame::Poll(Poll::parse(rest)?),
             POLL_ANSWER => Frame::PollAnswer(PollAnswer::parse(rest)?),
             VOUCHERS => Frame::Vouchers(Vouchers::parse(rest)?),
+            CONTACTS => Frame::Contacts(Contacts::parse(rest)?),
             ATTESTATION_REQUEST => Frame::AttestationRequest(AttestationRequest::parse(rest)?),
             ATTESTATION => Frame::Attestation(take(rest)?, Attestation::parse(rest)?),
             CHALLENGE => Frame::Challenge(Challenge::parse(rest)?),
@@ -429,6 +436,10 @@ impl<'a> Frame<'a> {
             Frame::Vouchers(vouchers) => {
                 out.put_u8(VOUCHERS);
                 vouchers.write(out);
+            }
+            Frame::Contacts(contacts) => {
+                out.put_u8(CONTACTS);
+                contacts.write(out);
             }
             Frame::AttestationRequest(request) => {
                 out.put_u8(ATTESTATION_REQUEST);

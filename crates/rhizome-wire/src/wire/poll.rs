@@ -46,6 +46,10 @@ pub struct PollAnswer {
     pub is_cut: bool,
     /// The answer can carry a denial. One to a poll with hops can only if it rests on a quorum of the present epoch.
     pub is_firm: bool,
+    /// The sender leaves finality to its host, so the answer rests on no witness.
+    pub is_sampled: bool,
+    /// The poll had hops, and the answer holds only if the chain has no block yet.
+    pub is_founding: bool,
     /// The witnesses that the sender's post wishes for are in office.
     pub is_granted: bool,
     /// The sender keeps blocks on both sides of a leap that is on probation.
@@ -86,8 +90,8 @@ impl Poll {
 impl PollAnswer {
     pub(super) fn parse(rest: &mut &[u8]) -> Result<PollAnswer, Malformed> {
         let (stamp, flags) = (rest.try_get_u64()?, rest.try_get_u8()?);
-        let [is_settled, is_cut, is_firm, is_granted, has_leap, has_clock] =
-            [1, 2, 4, 8, 16, 32].map(|bit| flags & bit != 0);
+        let [is_settled, is_cut, is_firm, is_granted, has_leap, has_clock, is_sampled, is_founding] =
+            [1, 2, 4, 8, 16, 32, 64, 128].map(|bit| flags & bit != 0);
         let age = Duration::from_nanos(take_varint(rest)?);
         let clock = has_clock.then(|| rest.try_get_u64()).transpose()?;
         let (floor, needs) = (Height(rest.try_get_u64()?), rest.try_get_u16()?);
@@ -98,6 +102,8 @@ impl PollAnswer {
             is_settled,
             is_cut,
             is_firm,
+            is_sampled,
+            is_founding,
             is_granted,
             has_leap,
             age,
@@ -118,7 +124,9 @@ impl PollAnswer {
                 | u8::from(self.is_firm) << 2
                 | u8::from(self.is_granted) << 3
                 | u8::from(self.has_leap) << 4
-                | u8::from(self.clock.is_some()) << 5,
+                | u8::from(self.clock.is_some()) << 5
+                | u8::from(self.is_sampled) << 6
+                | u8::from(self.is_founding) << 7,
         );
         put_varint(out, self.age.as_nanos() as u64);
         if let Some(clock) = self.clock {

@@ -14,7 +14,7 @@
 mod round;
 mod tokens;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -24,6 +24,7 @@ use rhizome_multicast::neighbours::Neighbours;
 use rhizome_multicast::slot::{Slot, Slots};
 use rhizome_multicast::time::STALE_AFTER;
 use rhizome_overlay::{Finality, PublicKey, Roster, Signatures, WitnessSet};
+use rhizome_wire::names::Height;
 use rhizome_wire::spans::{self, Span, Spans};
 use rhizome_wire::wire::{
     Attestation, AttestationRequest, Attestations, Challenge, Digest, Frame, MAX_STEPS, Token,
@@ -56,17 +57,26 @@ pub(crate) struct Forged;
 #[derive(Clone, Default)]
 pub(crate) struct Attesters {
     pub office: Digest,
+    /// The seats.
     pub set: WitnessSet,
+    /// Those of whom a follower needs most.
+    pub voters: WitnessSet,
 }
 
 impl Attesters {
     /// The `witnesses`. Where finality is the host's there are none, and a public lot of the stake stands in.
-    pub fn of(roster: &Roster, witnesses: &WitnessSet) -> Attesters {
+    /// That lot is the same in all terms, but only the members of this height's term are needed.
+    pub fn of(roster: &Roster, witnesses: &WitnessSet, height: Height) -> Attesters {
         let is_host = roster.finality() == Finality::Host;
         let set = if is_host { roster.stakeholders() } else { witnesses.clone() };
         let named = [&set.digest()[..], &[is_host.into()]].concat();
         let hash = blake3::derive_key("rhizome 1 attesters", &named);
-        Attesters { office: std::array::from_fn(|at| hash[at]), set }
+        let in_term = is_host.then(|| {
+            let keys = BTreeSet::from_iter(roster.in_term(height.0).map(|member| member.key));
+            set.filter(|key| keys.contains(key))
+        });
+        let voters = in_term.filter(|voters| !voters.is_empty()).unwrap_or_else(|| set.clone());
+        Attesters { office: std::array::from_fn(|at| hash[at]), set, voters }
     }
 
     pub fn seat_of(&self, key: &PublicKey) -> Option<u8> {
@@ -124,6 +134,8 @@ impl Relay {
     pub fn set_attesters(&mut self, attesters: &Attesters) {
         if self.attesters.office != attesters.office {
             (self.attesters, self.round, self.rooms) = (attesters.clone(), None, BTreeMap::new());
+        } else if self.attesters.voters != attesters.voters {
+            self.attesters.voters = attesters.voters.clone();
         }
     }
 
@@ -265,7 +277,9 @@ impl Relay {
             let proven = &round?.all.get(&seat)?.proven;
             (!proven.is_empty()).then(|| (key, Spans::from_iter(proven.iter().cloned())))
         });
-        spans::exactly_listed_by(&Vec::from_iter(lists), |lists| self.attesters.set.is_most(lists))
+        spans::exactly_listed_by(&Vec::from_iter(lists), |lists| {
+            self.attesters.voters.is_most(lists)
+        })
     }
 
     /// An offer is only a claim, so the neighbours that have failed longest ago come first.
@@ -343,10 +357,10 @@ impl Relay {
             news.push((key, round.tree.made_at, attestation));
         }
         if let Some(round) = &self.round {
-            let seats = (0..).zip(self.attesters.set.iter());
-            let attested = seats.filter(|(seat, _)| round.all.contains_key(seat));
-            let weight: u128 = attested.map(|(_, (_, weight))| u128::from(weight)).sum();
-            if weight >= WitnessSet::over_half(self.attesters.set.total()) {
+            let has_attested = |key: &PublicKey| {
+                self.attesters.seat_of(key).is_some_and(|seat| round.all.contains_key(&seat))
+            };
+            if self.attesters.voters.is_most(has_attested) {
                 self.as_of = Some(round.tree.made_at);
             }
         }

@@ -1,6 +1,5 @@
 use rhizome_multicast::backend::Ristretto;
 use rhizome_multicast::fixtures::neighbourhood;
-use rhizome_wire::names::Height;
 use rhizome_wire::wire::Step;
 
 use super::*;
@@ -18,7 +17,7 @@ struct Follower {
 impl Follower {
     fn new() -> Follower {
         let witnesses = WitnessSet::of_equals([identity(PRODUCER).key()]);
-        let attesters = Attesters::of(&config(ME).roster, &witnesses);
+        let attesters = Attesters::of(&config(ME).roster, &witnesses, Height(1));
         let mut relay = Relay::new(&[1; 32], NETWORK);
         relay.set_attesters(&attesters);
         relay.join(0);

@@ -3,9 +3,10 @@
 use rhizome_link::Time;
 use rhizome_wire::names::Height;
 use rhizome_wire::spans::{self, Span, Spans};
-use rhizome_wire::wire::{Digest, MAX_SPAN_BYTES, Phase, PollAnswer, fitting_spans};
+use rhizome_wire::wire::{Attestation, Digest, MAX_SPAN_BYTES, Phase, PollAnswer, fitting_spans};
 
 use super::holdings::Listing;
+use crate::word::Strength;
 
 /// The most bytes that one span takes.
 const LONGEST_SPAN: usize = 20;
@@ -17,8 +18,8 @@ pub(super) struct Answer {
     /// The member had a say when the answer came.
     pub is_vote: bool,
     pub is_settled: bool,
-    /// See [`PollAnswer::is_firm`].
-    pub is_firm: bool,
+    /// The strongest word that the answer can be a part of.
+    pub strength: Strength,
     pub is_cut: bool,
     /// See [`PollAnswer::has_leap`].
     pub has_leap: bool,
@@ -30,33 +31,64 @@ pub(super) struct Answer {
 }
 
 impl Answer {
-    /// Another member's answer, unless the poll had too little room for it.
-    pub fn received(answer: &PollAnswer, asked_at: Time, is_vote: bool) -> Option<Answer> {
-        let &PollAnswer { is_settled, is_firm, is_cut, floor, needs, ref held, ref used, .. } =
-            answer;
-        if len_of(held) + len_of(used) < needs.into() {
-            return None;
-        }
-        // A height that is in both lists must not get two votes.
-        let used = if used.is_empty() {
-            Vec::new()
-        } else {
-            let [used, held] = [used, held].map(|spans| Spans::from_iter(spans.iter().cloned()));
-            used.without(&held).highest_first().collect()
+    /// Another member's answer.
+    pub fn received(answer: &PollAnswer, asked_at: Time, is_vote: bool) -> Answer {
+        let strength = match answer {
+            PollAnswer { is_founding: true, .. } => Strength::Founding,
+            PollAnswer { is_sampled: true, .. } => Strength::Sampled,
+            PollAnswer { is_firm: false, .. } => Strength::Witnessed,
+            PollAnswer { is_firm: true, .. } => Strength::Firm,
         };
-        Some(Answer {
+        Answer {
             asked_at,
             is_vote,
-            is_settled,
-            is_firm,
-            is_cut,
+            is_settled: answer.is_settled,
+            strength,
+            is_cut: answer.is_cut,
             has_leap: answer.has_leap,
             wish: (answer.post.phase != Phase::Diskless)
                 .then_some((answer.post.wish, answer.is_granted)),
+            floor: answer.floor,
+            held: answer.held.clone(),
+            used: answer.used.clone(),
+        }
+    }
+
+    /// What a member has signed for open followers. Only one that has a vote signs, and its office names the finality.
+    pub fn attested(attestation: Attestation, asked_at: Time, strength: Strength) -> Answer {
+        let Attestation { is_settled, is_cut, has_leap, floor, held, used, .. } = attestation;
+        let (is_vote, wish) = (true, None);
+        Answer {
+            asked_at,
+            is_vote,
+            is_settled,
+            strength,
+            is_cut,
+            has_leap,
+            wish,
             floor,
-            held: held.clone(),
+            held,
             used,
-        })
+        }
+    }
+
+    /// The answer, unless it had less room than it `needs`.
+    pub fn complete(mut self, needs: usize) -> Option<Answer> {
+        if len_of(&self.held) + len_of(&self.used) < needs {
+            return None;
+        }
+        // A height that is in both lists must not get two votes.
+        if !self.used.is_empty() {
+            let [used, held] =
+                [&self.used, &self.held].map(|spans| Spans::from_iter(spans.iter().cloned()));
+            self.used = used.without(&held).highest_first().collect();
+        }
+        Some(self)
+    }
+
+    /// Orders one member's answers. Of two that are as new, the stronger stands.
+    pub fn rank(&self) -> (Time, Strength) {
+        (self.asked_at, self.strength)
     }
 
     /// What a witness's voucher says, as of its date.
@@ -65,7 +97,7 @@ impl Answer {
             asked_at: date,
             is_vote: true,
             is_settled: true,
-            is_firm: false,
+            strength: Strength::Witnessed,
             is_cut: false,
             has_leap: false,
             wish: None,
@@ -77,7 +109,7 @@ impl Answer {
 
     /// This node's own answer. It cannot deny the heights that it has `closed`.
     pub fn own(
-        now: Time,
+        (now, strength): (Time, Strength),
         Listing { held, used, .. }: Listing,
         mut floor: Height,
         closed: &Spans,
@@ -95,7 +127,7 @@ impl Answer {
             asked_at: now,
             is_vote: true,
             is_settled: false,
-            is_firm: true,
+            strength,
             is_cut: false,
             has_leap: false,
             wish: None,

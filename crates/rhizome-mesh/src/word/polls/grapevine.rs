@@ -24,9 +24,10 @@ use rhizome_wire::wire::{Digest, Voucher, Vouchers};
 use super::WITNESSES_STALE_AFTER;
 use super::answer::Answer;
 use super::holdings::Holdings;
-use super::panel::{Kind, Panel};
+use super::panel::Panel;
 use super::read::{Asker, Read};
 use crate::config::Config;
+use crate::word::Basis;
 
 /// How often a witness signs. Their turns are spread, so a majority's word is about 2 s old, as a poll's is.
 const PERIOD: Duration = Duration::from_millis(2500);
@@ -212,7 +213,7 @@ impl Grapevine {
 
 /// Names the witnesses and their epoch, so that two nodes with one digest agree on each seat's key.
 fn office(witnesses: &Panel) -> Digest {
-    let epoch = if let Kind::Epoch(epoch) = witnesses.kind { epoch } else { Digest::default() };
+    let epoch = if let Basis::Epoch(epoch) = witnesses.basis { epoch } else { Digest::default() };
     let hash = blake3::derive_key("rhizome 1 office", &[epoch, witnesses.set.digest()].concat());
     std::array::from_fn(|at| hash[at])
 }

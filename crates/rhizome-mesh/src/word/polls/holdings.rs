@@ -1,5 +1,6 @@
 //! What this node tells others that it holds, and whether it has what they hold.
 
+use rhizome_overlay::Finality;
 use rhizome_wire::names::{BlockName, Height};
 use rhizome_wire::spans::{self, Span};
 use rhizome_wire::wire::MAX_HEIGHTS;
@@ -50,6 +51,14 @@ impl Holdings<'_> {
             self.table.newest_first().find(|entry| entry.counts()).map(|entry| entry.height());
         let first = Height(self.table.roster().first_open_height());
         newest.unwrap_or(self.table.floor()).plus(1).max(first)
+    }
+
+    /// The height whose members this node goes by. Where finality is the host's, those of past terms may be gone
+    /// before the node has their last block.
+    pub fn panel_height(&self) -> Height {
+        let is_host = self.table.roster().finality() == Finality::Host;
+        let position = self.table.position().get().filter(|_| is_host);
+        self.next_height().max(position.unwrap_or_default())
     }
 
     /// Whether this node's "ready" need not wait at a height: it has delivered a block there, the height is closed, or it

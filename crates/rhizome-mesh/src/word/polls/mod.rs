@@ -12,6 +12,7 @@
 //! - Votes of two epochs are never counted together.
 
 mod answer;
+mod contacts;
 mod grapevine;
 mod heights;
 mod holdings;
@@ -27,20 +28,22 @@ use rhizome_link::{PeerId, Time};
 use rhizome_multicast::Around;
 use rhizome_multicast::slot::Slot;
 use rhizome_multicast::time::{FROZEN_AFTER, STALE_AFTER};
-use rhizome_overlay::{PublicKey, Signatures, Votes};
+use rhizome_overlay::{Finality, PublicKey, Signatures, Votes};
 use rhizome_wire::names::{BlockName, Height};
-use rhizome_wire::spans::{Span, Spans};
-use rhizome_wire::wire::{Digest, MAX_SPAN_BYTES, Poll, PollAnswer, Post, Vouchers};
+use rhizome_wire::spans::Spans;
+use rhizome_wire::wire::{
+    Attestation, Contacts, Digest, MAX_SPAN_BYTES, Poll, PollAnswer, Post, Vouchers,
+};
 
 use self::answer::Answer;
 use self::grapevine::{Forged, Grapevine};
 pub(crate) use self::holdings::Holdings;
 use self::holdings::Listing;
 pub(crate) use self::panel::Office;
-use self::panel::{Kind, Panel};
-pub(crate) use self::read::Word;
+use self::panel::Panel;
 use self::read::{Asker, Read};
 pub(crate) use self::sample::Sample;
+use super::{Basis, Range, Strength, Word};
 use crate::config::Config;
 use crate::report::NotReady;
 use crate::table::{Position, Table};
@@ -65,7 +68,9 @@ pub(crate) const OWN_TURN: Turn = (MAX_HOPS, None);
 pub(crate) type Turn = (u8, Option<PeerId>);
 
 pub(crate) struct Polls {
+    /// It needs the least of the range.
     asker: Asker,
+    range: Range,
     /// The witnesses, or this node's pins.
     witnesses: Read,
     /// The witnesses before those, or their vouchers. Their word is good until it is stale, so a handover makes no node unready.
@@ -73,7 +78,7 @@ pub(crate) struct Polls {
     /// If the witnesses are drawn.
     grapevine: Option<Grapevine>,
     /// What the panels were chosen by: the epoch, whether this node is in office, and the run of terms.
-    basis: (Digest, bool, usize),
+    chosen_by: (Digest, bool, usize),
     /// A stamp is a time plus this, so that an answer to an earlier process fits no poll.
     offset: u64,
     /// The same for the clock of this node's vouchers. It never changes.
@@ -96,12 +101,14 @@ impl Polls {
         offset: u64,
         sample: Sample,
     ) -> Polls {
+        let range = Range::of(config.roster.finality(), false);
         Polls {
-            asker: Asker { sample, ..Asker::default() },
+            asker: Asker { is_settled: false, cut_off: Vec::new(), needs: range.least, sample },
+            range,
             witnesses: Read::new(now, Panel::of_pins(config, around)),
             former: None,
             grapevine: None,
-            basis: Default::default(),
+            chosen_by: Default::default(),
             offset,
             clock_offset: offset.swap_bytes(),
             turn: OWN_TURN,
@@ -112,19 +119,26 @@ impl Polls {
         }
     }
 
-    /// Chooses the panels anew, for the block at `height`.
+    /// Chooses the panels anew.
     pub fn handle_roster(
         &mut self,
         now: Time,
         (config, around): (&Config, Around<'_>),
         office: Office<'_>,
-        height: Height,
+        own: &Holdings<'_>,
     ) {
-        self.basis = basis(config, office, height);
+        let height = own.panel_height();
+        self.review_range(own.table);
+        self.chosen_by = chosen_by(config, office, height);
         let panel = Panel::of(config, around, (office, &self.asker.sample), height);
         let drawn = panel.is_drawn(config, height).then_some(&panel);
         self.seat_grapevine(now, drawn, drawn.is_some_and(|panel| panel.may_vouch(config, height)));
         self.seat(now, panel);
+    }
+
+    fn review_range(&mut self, table: &Table) {
+        self.range = Range::of(table.roster().finality(), self.asker.sample.may_be_new(table));
+        self.asker.needs = self.range.least;
     }
 
     /// Keeps a grapevine for drawn `witnesses`.
@@ -155,7 +169,7 @@ impl Polls {
 
     fn seat(&mut self, now: Time, panel: Panel) {
         let old = &self.witnesses.panel;
-        if old.kind == panel.kind || old.is_second_hand() && panel.is_second_hand() {
+        if old.basis == panel.basis || old.is_second_hand() && panel.is_second_hand() {
             return self.witnesses.set_panel(panel);
         }
         if panel.is_second_hand() {
@@ -184,9 +198,22 @@ impl Polls {
 
     /// Whether this node goes by a member with this post.
     pub fn has_say(&self, member: PeerId, post: &Post) -> bool {
-        let panel = &self.witnesses.panel;
-        panel.admits(post)
-            && panel.key_of(member).is_some_and(|key| !self.asker.cut_off.contains(&key))
+        self.voter(member, post).is_some_and(|key| !self.asker.cut_off.contains(&key))
+    }
+
+    fn voter(&self, member: PeerId, post: &Post) -> Option<PublicKey> {
+        let read = &self.witnesses;
+        read.panel.key_of(member).filter(|key| read.admits(key, post, &self.asker))
+    }
+
+    /// Whether this node's own vote counts with this post.
+    pub fn has_vote(&self, post: &Post) -> bool {
+        self.witnesses.panel.seats_me(post)
+    }
+
+    /// Whether this node's word can ever be strong enough for a denial.
+    pub fn may_deny(&self) -> bool {
+        self.range.most == Strength::Firm
     }
 
     /// See [`Panel::weight`].
@@ -201,7 +228,7 @@ impl Polls {
 
     /// Whether those are a [`sample`].
     pub fn is_of_sample(&self) -> bool {
-        self.witnesses.panel.kind == Kind::Sample
+        self.witnesses.panel.basis == Basis::Sample
     }
 
     /// Whether those are its pins.
@@ -214,9 +241,9 @@ impl Polls {
         self.is_enough(&self.voters(who), !with_me)
     }
 
-    /// Whether they are enough for a denial.
+    /// Whether they are enough for the strongest word that this node gives.
     pub fn is_quorum(&self, who: impl Iterator<Item = (PeerId, Post)>, with_me: bool) -> bool {
-        self.can_deny(&self.voters(who), !with_me)
+        self.are_quorum(&self.voters(who), !with_me)
     }
 
     /// Whether one of them must be sound.
@@ -225,10 +252,7 @@ impl Polls {
     }
 
     fn voters(&self, who: impl Iterator<Item = (PeerId, Post)>) -> impl Fn(&PublicKey) -> bool {
-        let panel = &self.witnesses.panel;
-        let voters =
-            who.filter(|(_, post)| panel.admits(post)).filter_map(|(id, _)| panel.key_of(id));
-        let voters = Vec::from_iter(voters);
+        let voters = Vec::from_iter(who.filter_map(|(member, post)| self.voter(member, &post)));
         move |key| voters.contains(key)
     }
 
@@ -237,7 +261,7 @@ impl Polls {
             && self.witnesses.panel.is_enough(votes, abstains)
     }
 
-    fn can_deny(&self, votes: Votes<'_>, abstains: bool) -> bool {
+    fn are_quorum(&self, votes: Votes<'_>, abstains: bool) -> bool {
         self.is_enough(votes, abstains) && self.witnesses.panel.is_quorum(votes, abstains)
     }
 
@@ -249,7 +273,10 @@ impl Polls {
         }
         let (read, since) = (&self.witnesses, now - 2 * POLL_EVERY);
         if self.is_second_hand() {
-            self.can_deny(&read.latest(since, |_| true), false)
+            self.are_quorum(
+                &read.latest((since, &self.asker.needing(self.range.most)), |_| true),
+                false,
+            )
         } else {
             read.panel.could_be_quorum(&|member| read.has_heard(member, since))
         }
@@ -267,6 +294,11 @@ impl Polls {
     /// Records that this node has caught up on what it lacked at its start.
     pub fn settle(&mut self) {
         self.asker.is_settled = true;
+    }
+
+    /// Whether the disk is [unproven](sample), if the disk has to be told.
+    pub fn poll_mark(&mut self, finality: Finality) -> Option<bool> {
+        self.asker.sample.poll_mark(finality)
     }
 
     /// Asks for new word, since the witnesses may soon give none for a while.
@@ -306,7 +338,9 @@ impl Polls {
 
     fn recent_word(&self, now: Time, not_before: Time) -> Option<Word> {
         let since = not_before.max(now - STALE_AFTER);
-        self.reads().filter_map(|read| read.word_since(since, &self.asker)).max()
+        self.reads()
+            .filter_map(|read| read.word_since(since, &self.asker))
+            .max_by_key(|word| word.is_settled)
     }
 
     /// The reads whose word can make this node ready.
@@ -323,18 +357,21 @@ impl Polls {
         since: Time,
         own: &Holdings<'_>,
     ) -> Result<(), NotReady> {
+        let firm = self.asker.needing(Strength::Firm);
         // The proof of a skip shows what those who have pruned the height cannot.
         let is_excluded = own.table.is_excluded(height);
         let is_blind = |answer: &Answer| height <= answer.floor && !is_excluded;
         let lists = |answer: &Answer| answer.listed().any(|span| span.contains(&height));
-        let denies = self.witnesses.latest(since, |answer| !is_blind(answer) && !lists(answer));
-        if self.can_deny(&denies, has_closed) {
+        let denies =
+            self.witnesses.latest((since, &firm), |answer| !is_blind(answer) && !lists(answer));
+        if self.may_deny() && self.are_quorum(&denies, has_closed) {
             return Ok(());
         }
         let holds = |answer: &Answer| answer.held.iter().any(|span| span.contains(&height));
         let decides = |test: &dyn Fn(&Answer) -> bool| {
-            let passes = self.witnesses.latest(since, test);
-            self.can_deny(&|_| true, has_closed) && !self.can_deny(&|key| !passes(key), has_closed)
+            let passes = self.witnesses.latest((since, &firm), test);
+            self.are_quorum(&|_| true, has_closed)
+                && !self.are_quorum(&|key| !passes(key), has_closed)
         };
         let is_refused = || self.is_second_hand() && own.refused_at(height).is_some();
         if decides(&is_blind) {
@@ -342,11 +379,11 @@ impl Polls {
         } else if (own.is_settled(height) || is_refused()) && decides(&lists) {
             Err(NotReady::Rival)
         } else if decides(&lists)
-            && self.witnesses.panel.set.weight(self.witnesses.latest(since, holds)) == 0
+            && self.witnesses.panel.set.weight(self.witnesses.latest((since, &firm), holds)) == 0
         {
             Err(NotReady::Disowned)
         } else {
-            Err(self.witnesses.out_of_touch(&self.asker.with_denial(true), &denies))
+            Err(self.witnesses.out_of_touch(&firm, &denies))
         }
     }
 
@@ -368,10 +405,11 @@ impl Polls {
     ) {
         let cut_off = around.cut_off_members(&config.roster);
         self.asker.cut_off = cut_off.into_iter().map(|id| config.roster.member(id).key).collect();
-        if self.basis != basis(config, office, own.next_height()) {
-            self.handle_roster(now, (config, around), office, own.next_height());
+        if self.chosen_by != chosen_by(config, office, own.panel_height()) {
+            self.handle_roster(now, (config, around), office, own);
         } else if self.is_second_hand() {
-            self.seat(now, Panel::of_pins(config, around));
+            let everybody = self.witnesses.panel.everybody.take();
+            self.seat(now, Panel::of_pins(config, around).among(everybody));
         }
         if now - std::mem::replace(&mut self.ran_at, now) >= FROZEN_AFTER {
             (self.resumed_at, self.witnesses.wanted, self.turn) = (now, now, OWN_TURN);
@@ -400,7 +438,8 @@ impl Polls {
 
     /// Goes through the answers again, since this node may have got blocks.
     pub fn review(&mut self, now: Time, own: &Holdings<'_>) {
-        self.asker.sample.review(own.table);
+        self.asker.sample.review(own.table, self.asker.is_settled);
+        self.review_range(own.table);
         self.witnesses.review(now, &self.asker, own);
         if let Some(grapevine) = &mut self.grapevine {
             grapevine.votes.review(now, &self.asker, own);
@@ -409,15 +448,20 @@ impl Polls {
 
     /// The polls that are due.
     pub fn poll_round(&mut self, now: Time) -> Vec<(PeerId, Poll)> {
+        if matches!(self.witnesses.panel.basis, Basis::Attestations(_)) {
+            return Vec::new();
+        }
         let (stamp, is_for_denial) = (self.stamp(now), self.is_denying(now));
         let ((hops, asked_by), max_age) = if self.is_second_hand() {
             (self.turn, now - self.witnesses.wanted)
         } else {
             Default::default()
         };
-        let mut due = self.witnesses.poll_round(now, &self.asker.with_denial(is_for_denial));
+        let asker =
+            self.asker.needing(if is_for_denial { self.range.most } else { self.range.least });
+        let mut due = self.witnesses.poll_round(now, &asker, is_for_denial);
         if due.is_empty() && self.seeks_anchors(now) {
-            due = self.witnesses.poll_rest(now, &self.asker);
+            due = self.witnesses.poll_rest(now, &self.asker, false);
         }
         let wants_clock = self.grapevine.is_some();
         let poll = |(member, room)| {
@@ -458,26 +502,56 @@ impl Polls {
         (config, post, table): (&Config, &Post, &Table),
         neighbours: impl Iterator<Item = (Slot, PeerId)>,
     ) -> Vec<(PeerId, Vouchers)> {
-        let has_vote = self.asker.is_settled && self.witnesses.panel.seats_me(post);
+        let has_vote = self.asker.is_settled && self.has_vote(post);
         let is_due = has_vote && self.grapevine.as_mut().is_some_and(|vine| vine.poll_turn(now));
-        let own = is_due.then(|| self.newest_held(now, table)).flatten();
+        let own = is_due.then(|| self.newest_held(now, table)).filter(|own| !own.is_cut);
         let clock = self.clock(now);
         let Some(grapevine) = &mut self.grapevine else { return Vec::new() };
-        if let Some(held) = own {
-            grapevine.sign::<S>(config, clock, held);
+        if let Some(own) = own {
+            grapevine.sign::<S>(config, clock, own.held);
         }
         grapevine.poll_frames(neighbours)
     }
 
-    /// The heights that an asker needs in order to be ready, unless they are too scattered for one list.
-    fn newest_held(&self, now: Time, table: &Table) -> Option<Vec<Span>> {
+    /// The [contacts] that are due for these neighbours, which are members.
+    pub fn poll_contacts(
+        &mut self,
+        now: Time,
+        table: &Table,
+        neighbours: impl Iterator<Item = PeerId>,
+    ) -> Vec<(PeerId, Contacts)> {
+        if self.witnesses.panel.everybody.is_none() || !self.witnesses.reach.poll_turn(now) {
+            return Vec::new();
+        }
+        let (held, Read { reach, panel, .. }) =
+            (self.newest_held(now, table).held, &self.witnesses);
+        let me = (panel.me, self.asker.sample.is_empty);
+        let frames = |peer| {
+            let frames = reach.frames((peer, self.stamp(now)), me, &held);
+            frames.into_iter().map(move |frame| (peer, frame))
+        };
+        neighbours.flat_map(frames).collect()
+    }
+
+    /// Takes in the contacts of a neighbour that is a member.
+    pub fn handle_contacts(&mut self, now: Time, from: PeerId, contacts: Contacts) {
+        let echoed = self.stamped_at(contacts.echo);
+        let Read { reach, panel, .. } = &mut self.witnesses;
+        if let Some(everybody) = &panel.everybody {
+            reach.handle_contacts(now, (from, echoed), contacts, everybody);
+        }
+    }
+
+    /// The heights that an asker needs in order to be ready. The answer is cut if they are too scattered for one list.
+    fn newest_held(&self, now: Time, table: &Table) -> Answer {
         let listing = Listing { used: Vec::new(), ..Listing::of(table) };
         let oldest = listing.oldest;
-        let mut answer = Answer::own(now, listing, table.floor(), &Spans::default());
+        let mut answer =
+            Answer::own((now, self.range.most), listing, table.floor(), &Spans::default());
         self.add_defended(&mut answer);
         answer.held.retain(|span| *span.end() >= oldest);
         answer.fit(MAX_SPAN_BYTES, oldest);
-        (!answer.is_cut).then_some(answer.held)
+        answer
     }
 
     fn clock(&self, now: Time) -> u64 {
@@ -493,7 +567,7 @@ impl Polls {
         own: &Holdings<'_>,
     ) {
         let sent_at = self.stamped_at(answer.stamp);
-        if sent_at > now {
+        if sent_at > now || matches!(self.witnesses.panel.basis, Basis::Attestations(_)) {
             return;
         }
         self.witnesses.handle_answer(now, (from, sent_at), answer, &self.asker, own);
@@ -502,6 +576,20 @@ impl Polls {
             if let Some(clock) = answer.clock {
                 grapevine.handle_clock(from, sent_at, clock);
             }
+        }
+    }
+
+    /// Takes in what a member has signed for open followers, as of the time of this node's token.
+    pub fn handle_attestation(
+        &mut self,
+        now: Time,
+        (member, as_of, attestation): (PublicKey, Time, Attestation),
+        own: &Holdings<'_>,
+    ) {
+        if self.witnesses.panel.set.contains(&member) {
+            let needs = attestation.needs;
+            let answer = Answer::attested(attestation, as_of, self.range.most);
+            self.witnesses.receive(now, member, (answer, needs), &self.asker, own);
         }
     }
 
@@ -524,18 +612,23 @@ impl Polls {
         }
         let listing = Listing::of(table);
         let oldest = listing.oldest;
-        let mut answer = Answer::own(now, listing, table.floor(), closed);
+        let mut answer = Answer::own((now, self.range.most), listing, table.floor(), closed);
         self.add_defended(&mut answer);
+        if hops == 0 && self.asker.sample.hides_blocks(table.roster().finality()) {
+            (answer.held, answer.used) = Default::default();
+        }
         let age =
             if hops > 0 { self.add_word(now, &mut answer, is_for_denial) } else { Duration::ZERO };
         let needs = answer.fit(room, oldest) as u16;
-        let (Answer { is_firm, is_cut, floor, held, used, .. }, is_settled) =
+        let (Answer { strength, is_cut, floor, held, used, .. }, is_settled) =
             (answer, self.asker.is_settled);
         PollAnswer {
             stamp,
             post,
             is_settled,
-            is_firm,
+            is_firm: strength == Strength::Firm || hops == 0,
+            is_sampled: strength <= Strength::Sampled,
+            is_founding: strength == Strength::Founding,
             is_granted,
             has_leap: table.has_leap(),
             is_cut,
@@ -548,27 +641,28 @@ impl Polls {
         }
     }
 
-    /// Makes an answer speak for those whom this node goes by, and returns its age. Without a quorum's recent word the
-    /// answer is not firm, but still keeps the asker ready.
+    /// Makes an answer speak for those whom this node goes by, and returns its age. The answer has the strongest word that
+    /// is fresh, or else the latest that keeps the asker ready.
     fn add_word(&self, now: Time, answer: &mut Answer, is_for_denial: bool) -> Duration {
-        let denier = self.asker.with_denial(true);
-        if is_for_denial
-            && let Some(as_of) = self.witnesses.as_of(now, &denier)
-            && now - as_of < POLL_EVERY
-        {
-            self.witnesses.add_word(answer, as_of, &denier);
-            return now - as_of;
-        }
-        answer.is_firm = false;
-        let reads = self.reads().take(if is_for_denial { 1 } else { usize::MAX });
-        let timed = reads.filter_map(|read| Some((read.as_of(now, &self.asker)?, read)));
-        let recent = timed.filter(|&(as_of, _)| now - as_of < STALE_AFTER);
-        let Some((as_of, read)) = recent.min_by_key(|&(as_of, _)| now - as_of) else {
+        // A denial rests on no voucher, and on no former witness.
+        let reads = || self.reads().take(if is_for_denial { 1 } else { usize::MAX });
+        let latest = |strength, max_age| {
+            let asker = self.asker.needing(strength);
+            let words = reads().filter_map(|read| Some((read.latest_word(now, &asker)?, read)));
+            let recent = words.filter(|(word, _)| now - word.as_of < max_age);
+            recent.min_by_key(|(word, _)| now - word.as_of)
+        };
+        let (Range { least, most }, usual) = (self.range, self.range.usual());
+        let wanted = if is_for_denial { most } else { usual };
+        let fresh_for = if wanted == Strength::Firm { POLL_EVERY } else { 2 * POLL_EVERY };
+        let fresh = (wanted > least).then(|| latest(wanted, fresh_for)).flatten();
+        let Some((word, read)) = fresh.or_else(|| latest(least, STALE_AFTER)) else {
+            answer.strength = usual;
             return STALE_AFTER;
         };
-        read.add_word(answer, as_of, &self.asker);
-        // The asker keeps the answer that seems newest, which must be the firm one of the same round.
-        now - as_of + if is_for_denial { LEEWAY } else { Duration::ZERO }
+        read.add_word(answer, word, &self.asker);
+        // The asker keeps the answer that seems newest, which must be the stronger one of the same round.
+        now - word.as_of + if word.strength < wanted { LEEWAY } else { Duration::ZERO }
     }
 
     /// Makes this node poll for a pinned peer that needs word as of `since`, unless it is doing so.
@@ -632,6 +726,6 @@ impl Polls {
     }
 }
 
-fn basis(config: &Config, office: Office<'_>, height: Height) -> (Digest, bool, usize) {
+fn chosen_by(config: &Config, office: Office<'_>, height: Height) -> (Digest, bool, usize) {
     (office.to_read().0, office.post.is_in_office(), config.roster.terms().run_of(height.0))
 }

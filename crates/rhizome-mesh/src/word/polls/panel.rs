@@ -10,6 +10,7 @@ use rhizome_wire::wire::{Digest, Phase, Post};
 
 use super::sample::Sample;
 use crate::config::Config;
+use crate::word::Basis;
 use crate::word::attestations::Attesters;
 
 /// Of a list of so many, more store each block than a majority needs to meet.
@@ -33,29 +34,17 @@ impl<'a> Office<'a> {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Kind {
-    /// Over half of the weight must agree, or a quorum for a denial, and be in office in this epoch. An open follower
-    /// knows no epoch, and names the [office](Attesters::office) in its place.
-    Epoch(Digest),
-    /// Over half of the weight must agree. The node follows no epochs, and its roster or its pins give the members.
-    Filed,
-    /// Over half of a [sample](super::sample) must agree, since there are no witnesses.
-    Sample,
-    /// The node sends nothing except on its links, so its pins poll for it. Half of them must agree. If they are
-    /// of its own standing they may depend on it in turn, so one must do.
-    Pins { are_peers: bool },
-}
-
 #[derive(Clone)]
 pub(super) struct Panel {
-    pub kind: Kind,
+    pub basis: Basis,
     pub set: WitnessSet,
     /// The set without this node.
     pub others: WitnessSet,
     /// Those of the set that this node can ask.
     pub members: Vec<(PeerId, PublicKey)>,
     pub me: PublicKey,
+    /// At a member that must keep [contacts](super::contacts): all those of whom a sample's word needs most.
+    pub everybody: Option<WitnessSet>,
     /// This node has a vote itself.
     has_vote: bool,
     /// At the only public member: each other producer with its own witnesses. Their blocks may be at none of the other pins.
@@ -75,25 +64,35 @@ impl Panel {
             0 => roster.next_in_office(height.0).any(|producer| producer == me),
             _ => roster.standing(me) == Standing::Public,
         };
+        let is_host = roster.finality() == Finality::Host;
+        let everybody =
+            (is_host && roster.public_len() < 2 && roster.standing(me) != Standing::Follower)
+                .then(|| WitnessSet::of_equals(roster.in_term(height.0).map(|member| member.key)));
         if config.is_open_follower() {
-            let Attesters { office, set } = Attesters::of(roster, office.witnesses);
-            let is_host = roster.finality() == Finality::Host;
-            Panel::new(if is_host { Kind::Sample } else { Kind::Epoch(office) }, set, config)
+            let Attesters { office, voters, .. } = Attesters::of(roster, office.witnesses, height);
+            Panel::new(
+                if is_host { Basis::Sample } else { Basis::Attestations(office) },
+                voters,
+                config,
+            )
         } else if !is_root {
-            Panel::of_pins(config, around)
-        } else if roster.finality() == Finality::Host {
-            let set = match roster.public_len() {
-                0 | 1 => WitnessSet::of_equals(pinned_members(config)),
-                _ => roster.sample(&sample.seed),
-            };
-            Panel::new(Kind::Sample, set, config)
+            Panel::of_pins(config, around).among(everybody)
+        } else if is_host {
+            let pinned = pinned_members(config);
+            let set = everybody.as_ref().map_or_else(
+                || roster.sample(&sample.seed, height.0),
+                |everybody| everybody.filter(|key| pinned.contains(key)),
+            );
+            Panel::new(Basis::Sample, set, config).among(everybody)
         } else if office.post.phase != Phase::Diskless {
             let (epoch, witnesses) = office.to_read();
-            let known = witnesses.filter(|_| epoch != Digest::default());
+            if epoch == Digest::default() {
+                return Panel::new(Basis::Unknown, WitnessSet::default(), config);
+            }
             let has_vote = epoch == office.post.epoch && office.post.is_in_office();
-            Panel { has_vote, ..Panel::new(Kind::Epoch(epoch), known, config) }
+            Panel { has_vote, ..Panel::new(Basis::Epoch(epoch), witnesses.clone(), config) }
         } else if roster.public_len() > 1 {
-            Panel::new(Kind::Filed, office.witnesses.clone(), config)
+            Panel::new(Basis::Transports, office.witnesses.clone(), config)
         } else {
             // No other member is public, so a producer's witnesses are its pins.
             let pinned = pinned_members(config);
@@ -101,7 +100,7 @@ impl Panel {
             let is_hub = listed.is_none() && roster.public_len() == 1;
             let writers = if is_hub { writers(roster, me, &pinned) } else { Vec::new() };
             let set = WitnessSet::of_equals(listed.unwrap_or(pinned));
-            Panel { writers, ..Panel::new(Kind::Filed, set, config) }
+            Panel { writers, ..Panel::new(Basis::Lists, set, config) }
         }
     }
 
@@ -118,7 +117,7 @@ impl Panel {
 
     /// Whether this node has a vote with this post.
     pub fn seats_me(&self, post: &Post) -> bool {
-        self.has_vote && self.admits(post)
+        self.has_vote && self.basis.admits(post)
     }
 
     /// The pins that are nearest to the public members, while half of those are linked, and otherwise all that
@@ -139,27 +138,49 @@ impl Panel {
             .filter(|(pins, _)| pins.is_half(|pin| members.iter().any(|(_, key)| key == pin)));
         let (set, are_peers) = nearest.unwrap_or((all, false));
         members.retain(|(_, key)| set.contains(key));
-        let (kind, me) = (Kind::Pins { are_peers }, config.identity.key());
+        let (basis, me) = (Basis::Pins { are_peers }, config.identity.key());
         let others = set.filter(|key| *key != me);
-        Panel { kind, set, others, members, me, has_vote: false, writers: Vec::new() }
+        Panel {
+            basis,
+            set,
+            others,
+            members,
+            me,
+            everybody: None,
+            has_vote: false,
+            writers: Vec::new(),
+        }
     }
 
-    fn new(kind: Kind, set: WitnessSet, config: &Config) -> Panel {
+    pub fn among(self, everybody: Option<WitnessSet>) -> Panel {
+        Panel { everybody, ..self }
+    }
+
+    fn new(basis: Basis, set: WitnessSet, config: &Config) -> Panel {
         let me = config.identity.key();
         let others = set.filter(|key| *key != me);
         let members =
             others.keys().filter_map(|key| Some((config.roster.find(&key)?, key))).collect();
-        Panel { kind, has_vote: set.contains(&me), set, others, members, me, writers: Vec::new() }
+        Panel {
+            basis,
+            has_vote: set.contains(&me),
+            everybody: None,
+            set,
+            others,
+            members,
+            me,
+            writers: Vec::new(),
+        }
     }
 
     /// Whether the members answer only once they are up to date themselves.
     pub fn is_second_hand(&self) -> bool {
-        matches!(self.kind, Kind::Pins { .. })
+        matches!(self.basis, Basis::Pins { .. })
     }
 
     /// Whether the members go by this node's word in turn, since no other member is public.
     pub fn is_of_dependants(&self, roster: &Roster) -> bool {
-        matches!(self.kind, Kind::Filed | Kind::Sample) && roster.public_len() < 2
+        matches!(self.basis, Basis::Lists | Basis::Sample) && roster.public_len() < 2
     }
 
     pub fn key_of(&self, member: PeerId) -> Option<PublicKey> {
@@ -173,34 +194,25 @@ impl Panel {
         self.set.weight(|key| keys.contains(key))
     }
 
-    /// Whether a member with this post has a say.
-    pub fn admits(&self, post: &Post) -> bool {
-        match self.kind {
-            Kind::Epoch(epoch) => post.epoch == epoch && post.is_in_office(),
-            Kind::Filed | Kind::Sample | Kind::Pins { .. } => true,
-        }
-    }
-
     /// Whether these voters are enough, together with this node unless it `abstains`.
     pub fn is_enough(&self, votes: Votes<'_>, abstains: bool) -> bool {
         let set = &self.set;
-        match self.kind {
-            Kind::Epoch(_) | Kind::Filed | Kind::Sample => {
-                set.is_most(self.with_me(votes, abstains))
-            }
-            Kind::Pins { are_peers } => set.weight(votes) > 0 && (are_peers || set.is_half(votes)),
+        if let Basis::Pins { are_peers } = self.basis {
+            set.weight(votes) > 0 && (are_peers || set.is_half(votes))
+        } else {
+            set.is_most(self.with_me(votes, abstains))
         }
     }
 
-    /// Whether they are a quorum too, if the panel is an epoch's. Two quorums share over a third of the weight, and so
+    /// Whether they are a quorum too, if the basis has quorums. Two quorums share over a third of the weight, and so
     /// a sound witness. A majority and a quorum share only a sixth.
     pub fn is_quorum(&self, votes: Votes<'_>, abstains: bool) -> bool {
-        !matches!(self.kind, Kind::Epoch(_)) || self.set.is_quorum(self.with_me(votes, abstains))
+        !self.basis.has_quorums() || self.set.is_quorum(self.with_me(votes, abstains))
     }
 
     /// Whether they and this node could be such a quorum, once all are in office.
     pub fn could_be_quorum(&self, members: Votes<'_>) -> bool {
-        !matches!(self.kind, Kind::Epoch(_))
+        !self.basis.has_quorums()
             || self.set.is_empty()
             || self.set.is_quorum(|key| *key == self.me || members(key))
     }
@@ -225,12 +237,10 @@ impl Panel {
     /// Whether they are half of the others as well, whatever this node weighs.
     pub fn can_lead(&self, votes: Votes<'_>) -> bool {
         !self.others.is_empty()
-            && match self.kind {
-                Kind::Epoch(_) | Kind::Filed | Kind::Sample => {
-                    self.others.is_half(votes)
-                        && self.set.is_most(|key| *key == self.me || votes(key))
-                }
-                Kind::Pins { .. } => self.is_enough(votes, false),
+            && if self.is_second_hand() {
+                self.is_enough(votes, false)
+            } else {
+                self.others.is_half(votes) && self.set.is_most(|key| *key == self.me || votes(key))
             }
     }
 
@@ -238,17 +248,13 @@ impl Panel {
     /// counts against them, unless it is out of office and has yet to settle: after a lost disk, only the others know
     /// where the chain is.
     pub fn can_lead_far(&self, votes: Votes<'_>, is_settled: bool) -> bool {
-        match self.kind {
-            Kind::Epoch(_) | Kind::Filed | Kind::Sample => {
-                let is_lost = !self.has_vote && !is_settled;
-                self.set.is_over_a_third(|key| *key != self.me && votes(key))
-                    || is_lost && self.others.is_quorum(votes)
-            }
-            Kind::Pins { are_peers: false } => {
-                WitnessSet::of_equals(self.members.iter().map(|&(_, key)| key)).is_most(votes)
-            }
-            Kind::Pins { are_peers: true } => true,
+        if let Basis::Pins { are_peers } = self.basis {
+            return are_peers
+                || WitnessSet::of_equals(self.members.iter().map(|&(_, key)| key)).is_most(votes);
         }
+        let is_lost = !self.has_vote && !is_settled;
+        self.set.is_over_a_third(|key| *key != self.me && votes(key))
+            || is_lost && self.others.is_quorum(votes)
     }
 
     /// How many other members have voted, and how many would be `enough`.

@@ -10,26 +10,19 @@ use rhizome_multicast::time::{ASK_AGAIN_AFTER, STALE_AFTER};
 use rhizome_overlay::{PublicKey, Votes};
 use rhizome_wire::names::{BlockHash, BlockName, Height};
 use rhizome_wire::spans::{self, Spans};
-use rhizome_wire::wire::{MAX_SPAN_BYTES, PollAnswer};
+use rhizome_wire::wire::{MAX_SPAN_BYTES, PollAnswer, Post};
 
 use super::answer::Answer;
+use super::contacts::Reach;
 use super::holdings::Holdings;
-use super::panel::{Kind, Panel};
+use super::panel::Panel;
 use super::sample::Sample;
 use crate::report::NotReady;
 use crate::survey::pause_after;
+use crate::word::{Basis, Strength, Word};
 
 /// A poll has room for this many bytes more than the member's last answer needed.
 const SPARE_ROOM: usize = 16;
-
-/// On whose word a node is up to date.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Word {
-    /// Some of the majority have only just started, and may all have old disks.
-    Tentative,
-    /// All of the majority are settled, so a block that they lack was never confirmed.
-    Settled,
-}
 
 /// The highest height that members have reached, or 0.
 #[derive(Clone, Copy)]
@@ -40,23 +33,22 @@ pub(super) struct Reached {
 }
 
 /// What decides whose votes are enough for this node.
-#[derive(Default)]
 pub(super) struct Asker {
     /// This node has caught up since its start.
     pub is_settled: bool,
     pub cut_off: Vec<PublicKey>,
-    /// The votes are to show that there is no block. That takes firm ones, and a quorum.
-    pub denies: bool,
+    /// The strength of the word that the votes are to make.
+    pub needs: Strength,
     pub sample: Sample,
 }
 
 impl Asker {
-    pub fn with_denial(&self, denies: bool) -> Asker {
-        Asker { denies, cut_off: self.cut_off.clone(), ..*self }
+    pub fn needing(&self, needs: Strength) -> Asker {
+        Asker { needs, cut_off: self.cut_off.clone(), ..*self }
     }
 
     fn counts(&self, vote: &Answer, since: Time) -> bool {
-        vote.asked_at >= since && (vote.is_firm || !self.denies)
+        vote.asked_at >= since && vote.strength >= self.needs
     }
 }
 
@@ -79,13 +71,16 @@ struct Voter {
     needs: usize,
     /// One of its answers has left old heights out.
     was_cut: bool,
-    /// By its latest answer, the member has never had a block.
+    /// By its latest answer, the member is [empty](super::sample).
     is_empty: bool,
+    /// By its latest answer, the member leaves finality to its host.
+    is_sampled: bool,
 }
 
 pub(super) struct Read {
     pub panel: Panel,
     voters: BTreeMap<PublicKey, Voter>,
+    pub reach: Reach,
     /// Answers are wanted to polls that were sent after this time.
     pub wanted: Time,
     send_at: Time,
@@ -95,15 +90,22 @@ pub(super) struct Read {
 
 impl Read {
     pub fn new(now: Time, panel: Panel) -> Read {
-        Read { panel, voters: BTreeMap::new(), wanted: now, send_at: now, ended_at: Time::MAX }
+        Read {
+            panel,
+            voters: BTreeMap::new(),
+            reach: Reach::default(),
+            wanted: now,
+            send_at: now,
+            ended_at: Time::MAX,
+        }
     }
 
     /// Keeps only what the read has shown so far, if anything.
     pub fn end(self, now: Time, asker: &Asker) -> Option<Read> {
-        Some(Read { ended_at: self.as_of(now, asker)?, ..self })
+        Some(Read { ended_at: self.latest_word(now, asker)?.as_of, ..self })
     }
 
-    /// Changes to a panel of the same kind, whose members keep their votes.
+    /// Changes to a panel of the same basis, whose members keep their votes.
     pub fn set_panel(&mut self, panel: Panel) {
         self.voters.retain(|voter, _| panel.members.iter().any(|(_, member)| member == voter));
         self.panel = panel;
@@ -118,19 +120,31 @@ impl Read {
             voter.awaited.take_if(is_stale);
             voter.review(own);
         }
+        self.reach.review(now, own);
     }
 
     /// The members to poll now, each with the room that its answer needs: all that have yet to vote, until enough agree.
-    pub fn poll_round(&mut self, now: Time, asker: &Asker) -> Vec<(PeerId, usize)> {
+    /// The answers to polls that `reach_back` get room for old heights too.
+    pub fn poll_round(
+        &mut self,
+        now: Time,
+        asker: &Asker,
+        reach_back: bool,
+    ) -> Vec<(PeerId, usize)> {
         let is_fit = |answer: &Answer| asker.counts(answer, self.wanted);
         if now < self.send_at || self.is_enough(asker, &self.those(|voter| &voter.agreed, is_fit)) {
             return Vec::new();
         }
-        self.poll_rest(now, asker)
+        self.poll_rest(now, asker, reach_back)
     }
 
     /// Like [`Self::poll_round`], however many agree.
-    pub fn poll_rest(&mut self, now: Time, asker: &Asker) -> Vec<(PeerId, usize)> {
+    pub fn poll_rest(
+        &mut self,
+        now: Time,
+        asker: &Asker,
+        reach_back: bool,
+    ) -> Vec<(PeerId, usize)> {
         if now < self.send_at {
             return Vec::new();
         }
@@ -143,7 +157,7 @@ impl Read {
                     || !latest.is_vote && now - latest.asked_at >= ASK_AGAIN_AFTER
             });
             let needs =
-                voter.needs.max(if asker.denies && voter.was_cut { MAX_SPAN_BYTES } else { 0 });
+                voter.needs.max(if reach_back && voter.was_cut { MAX_SPAN_BYTES } else { 0 });
             is_due.then_some((*member, (needs + SPARE_ROOM).min(2 * MAX_SPAN_BYTES)))
         });
         let due = Vec::from_iter(due);
@@ -164,28 +178,46 @@ impl Read {
     ) {
         let age = if self.panel.is_second_hand() { answer.age } else { Duration::ZERO };
         let Some(key) = self.panel.key_of(from) else { return };
-        if age > sent_at - Time::ZERO || now - (sent_at - age) >= STALE_AFTER {
+        if age <= sent_at - Time::ZERO {
+            let is_vote = self.panel.basis.admits(&answer.post);
+            let received = Answer::received(answer, sent_at - age, is_vote);
+            self.voters.entry(key).or_default().is_sampled = answer.is_sampled;
+            self.receive(now, key, (received, answer.needs), asker, own);
+        }
+    }
+
+    /// Takes in an answer or an attestation, with the room that it needs.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        member: PublicKey,
+        (mut answer, needs): (Answer, u16),
+        asker: &Asker,
+        own: &Holdings<'_>,
+    ) {
+        if now - answer.asked_at >= STALE_AFTER {
             return;
         }
         // A member that has just started may have an old disk. Only one that has just started too makes do with its
         // word, or a network could never restart as a whole.
-        let has_caught_up = match self.panel.kind {
-            Kind::Epoch(_) | Kind::Filed | Kind::Sample => answer.is_settled || !asker.is_settled,
-            Kind::Pins { .. } => true,
-        };
-        let is_vote = has_caught_up && self.panel.admits(&answer.post);
-        let voter = self.voters.entry(key).or_default();
-        (voter.needs, voter.was_cut) = (answer.needs.into(), voter.was_cut || answer.is_cut);
-        if let Some(answer) = Answer::received(answer, sent_at - age, is_vote) {
-            self.handle_vote(key, answer, own);
+        answer.is_vote &= answer.is_settled || !asker.is_settled || self.panel.is_second_hand();
+        let voter = self.voters.entry(member).or_default();
+        (voter.needs, voter.was_cut) = (needs.into(), voter.was_cut || answer.is_cut);
+        if let Some(answer) = answer.complete(needs.into()) {
+            self.handle_vote(member, answer, own);
         }
+    }
+
+    /// Whether this node may count what a member says with this post, in a frame that tells no strength.
+    pub fn admits(&self, member: &PublicKey, post: &Post, asker: &Asker) -> bool {
+        let is_sampled = || self.voters.get(member).is_some_and(|voter| voter.is_sampled);
+        self.panel.basis.admits(post) && (asker.needs <= Strength::Sampled || !is_sampled())
     }
 
     /// Takes in a member's word, unless there is later word of that member.
     pub fn handle_vote(&mut self, member: PublicKey, answer: Answer, own: &Holdings<'_>) {
         let voter = self.voters.entry(member).or_default();
-        let rank = |answer: &Answer| (answer.asked_at, answer.is_firm);
-        if voter.latest.as_ref().map(rank) < Some(rank(&answer)) {
+        if voter.latest.as_ref().map(Answer::rank) < Some(answer.rank()) {
             voter.excuses.retain(|height, _| answer.held.iter().any(|span| span.contains(height)));
             voter.is_empty = !answer.is_cut && answer.listed().next().is_none();
             voter.latest = Some(answer);
@@ -216,7 +248,7 @@ impl Read {
         self.voters.values().flat_map(|voter| voter.needed(own)).collect()
     }
 
-    /// On whose word this node is up to date as of `since`, if it is.
+    /// The word that the asker needs as of `since`, if the votes make one.
     pub fn word_since(&self, since: Time, asker: &Asker) -> Option<Word> {
         if since > self.ended_at {
             return None;
@@ -224,28 +256,50 @@ impl Read {
         let is_met = |must_be_settled: bool| {
             let counts =
                 |vote: &Answer| asker.counts(vote, since) && (vote.is_settled || !must_be_settled);
-            self.is_enough(asker, &self.those(|voter| &voter.agreed, counts))
+            let votes = self.those(|voter| &voter.agreed, counts);
+            self.is_enough(asker, &votes) && self.lack_of_contacts(since, asker, &votes).is_none()
         };
         let mut agreed = self.voters.values().filter_map(|voter| voter.agreed.as_ref());
-        if is_met(true) {
-            Some(Word::Settled)
-        } else {
-            let has_others = agreed.any(|vote| !vote.is_settled && asker.counts(vote, since));
-            (has_others && is_met(false)).then_some(Word::Tentative)
-        }
+        let is_settled = is_met(true);
+        let has_word = is_settled
+            || agreed.any(|vote| !vote.is_settled && asker.counts(vote, since)) && is_met(false);
+        has_word.then_some(Word { strength: asker.needs, as_of: since, is_settled })
     }
 
-    /// Why it is not.
+    /// Why they do not.
     pub fn shortfall(&self, since: Time, asker: &Asker) -> NotReady {
-        self.out_of_touch(asker, &self.those(|voter| &voter.agreed, |vote| vote.asked_at >= since))
+        let votes = self.those(|voter| &voter.agreed, |vote| asker.counts(vote, since));
+        let lack = self.lack_of_contacts(since, asker, &votes);
+        lack.filter(|_| self.is_enough(asker, &votes))
+            .unwrap_or_else(|| self.out_of_touch(asker, &votes))
     }
 
-    /// The latest time as of which this node is up to date.
-    pub fn as_of(&self, now: Time, asker: &Asker) -> Option<Time> {
+    /// Why these voters and this node's [contacts](super::contacts) cannot speak for all members, if they must and cannot.
+    fn lack_of_contacts(&self, since: Time, asker: &Asker, votes: Votes<'_>) -> Option<NotReady> {
+        let Panel { basis, everybody, me, .. } = &self.panel;
+        let everybody = everybody.as_ref().filter(|_| *basis == Basis::Sample)?;
+        let has_heard = |key: &PublicKey| votes(key) || self.reach.has_heard(key, since);
+        let is_empty = |key: &PublicKey| {
+            if votes(key) { self.is_empty(key) } else { self.reach.is_empty(key) }
+        };
+        let is_most = |heard: Votes<'_>| everybody.is_most(|key| key == me || heard(key));
+        if !is_most(&has_heard) {
+            let (agreed, needed) = everybody.filter(|key| key != me).progress(has_heard, is_most);
+            return Some(NotReady::OutOfTouch { agreed, needed });
+        }
+        let is_no_island =
+            asker.sample.is_no_island((everybody, *me), (&has_heard, &is_empty), asker.needs);
+        (!is_no_island).then_some(NotReady::AmongEmpty)
+    }
+
+    /// The latest word that the asker needs.
+    pub fn latest_word(&self, now: Time, asker: &Asker) -> Option<Word> {
         let agreed = self.voters.values().filter_map(|voter| Some(voter.agreed.as_ref()?.asked_at));
-        let mut times = Vec::from_iter(agreed.chain([now.min(self.ended_at)]));
+        let mut times =
+            Vec::from_iter(agreed.chain(self.reach.times()).chain([now.min(self.ended_at)]));
         times.sort_unstable_by_key(|&time| Reverse(time));
-        times.get(times.partition_point(|&time| self.word_since(time, asker).is_none())).copied()
+        let too_late = times.partition_point(|&time| self.word_since(time, asker).is_none());
+        self.word_since(*times.get(too_late)?, asker)
     }
 
     /// Whether enough members have voted since then, whatever this node lacks.
@@ -264,14 +318,20 @@ impl Read {
         self.weighs_enough(asker, votes) && !self.may_be_island(asker, votes)
     }
 
+    fn is_empty(&self, member: &PublicKey) -> bool {
+        self.voters.get(member).is_some_and(|voter| voter.is_empty)
+    }
+
     fn may_be_island(&self, asker: &Asker, votes: Votes<'_>) -> bool {
-        let is_empty = |key: &PublicKey| self.voters.get(key).is_some_and(|voter| voter.is_empty);
-        let Panel { kind, set, me, .. } = &self.panel;
-        *kind == Kind::Sample && !asker.sample.is_no_island((set, *me), votes, &is_empty)
+        let Panel { basis, set, me, .. } = &self.panel;
+        let voters = (votes, &(|key: &PublicKey| self.is_empty(key)) as Votes<'_>);
+        *basis == Basis::Sample && !asker.sample.is_no_island((set, *me), voters, asker.needs)
     }
 
     fn weighs_enough(&self, asker: &Asker, votes: Votes<'_>) -> bool {
-        if asker.denies && !self.panel.is_quorum(votes, false) {
+        if !self.panel.basis.allows(asker.needs)
+            || asker.needs == Strength::Firm && !self.panel.is_quorum(votes, false)
+        {
             false
         } else if asker.is_settled {
             self.panel.is_enough(votes, false)
@@ -281,7 +341,7 @@ impl Read {
     }
 
     pub fn out_of_touch(&self, asker: &Asker, votes: Votes<'_>) -> NotReady {
-        if self.panel.kind == Kind::Epoch(Default::default()) {
+        if self.panel.basis == Basis::Unknown {
             return NotReady::NoEpoch;
         } else if self.weighs_enough(asker, votes) && self.may_be_island(asker, votes) {
             return NotReady::AmongEmpty;
@@ -290,16 +350,13 @@ impl Read {
         NotReady::OutOfTouch { agreed, needed }
     }
 
-    /// The members whose latest vote came after `since`, can carry a denial, and passes a test.
+    /// The members whose latest vote came after `since`, has the strength that the asker needs, and passes a test.
     pub fn latest(
         &self,
-        since: Time,
+        (since, asker): (Time, &Asker),
         test: impl Fn(&Answer) -> bool,
     ) -> impl Fn(&PublicKey) -> bool {
-        self.those(
-            |voter| &voter.latest,
-            move |vote| vote.asked_at >= since && vote.is_firm && test(vote),
-        )
+        self.those(|voter| &voter.latest, move |vote| asker.counts(vote, since) && test(vote))
     }
 
     /// Those of the `stuck` heights that members hold, if they alone keep enough members from agreeing. The heights
@@ -360,9 +417,11 @@ impl Read {
         Reached { by_enough, by_two: by_enough.min(second) }
     }
 
-    /// Makes this node's answer list all that its majority as of that time would not deny. The node can be up to date
+    /// Makes this node's answer list all that the voters of its word would not deny. The node can be up to date
     /// without some of those blocks: they may be old, cancelled, or waiting for its host.
-    pub fn add_word(&self, answer: &mut Answer, as_of: Time, asker: &Asker) {
+    pub fn add_word(&self, answer: &mut Answer, word: Word, asker: &Asker) {
+        let (as_of, asker) = (word.as_of, &asker.needing(word.strength));
+        answer.strength = word.strength;
         let votes =
             self.voters.iter().filter_map(|(key, voter)| Some((*key, voter.agreed.as_ref()?)));
         let votes = Vec::from_iter(votes.filter(|(_, vote)| asker.counts(vote, as_of)));
@@ -436,7 +495,7 @@ impl Voter {
     fn review(&mut self, own: &Holdings<'_>) {
         self.excuses
             .retain(|&height, &mut Excuse { hash, .. }| own.refuses(BlockName { height, hash }));
-        let rank = |answer: &Answer| (answer.asked_at, answer.is_firm);
+        let rank = Answer::rank;
         let is_new = |latest: &&Answer| {
             latest.is_vote && Some(rank(latest)) > self.agreed.as_ref().map(rank)
         };

@@ -10,7 +10,7 @@ use rhizome_wire::wire::Digest;
 
 use super::Polls;
 use super::answer::Answer;
-use super::panel::Kind;
+use crate::word::Basis;
 
 impl Polls {
     /// The heights that a third of the weight have pruned, closed or disowned.
@@ -29,13 +29,20 @@ impl Polls {
             return;
         }
         let (given_up, read) = (self.given_up(), &self.witnesses);
-        // Without epochs, a block is confirmed by others than this panel.
-        let can_deny = read.panel.kind != Kind::Filed && !read.panel.set.is_empty();
+        let asker = self.asker.needing(self.range.most);
         self.defended.retain(|height| {
-            let lacks = read.latest(self.resumed_at, |vote| {
+            let lacks = read.latest((self.resumed_at, &asker), |vote| {
                 vote.floor < *height && !vote.held.iter().any(|span| span.contains(height))
             });
-            let is_unconfirmed = can_deny && read.panel.set.meets_every_quorum(lacks);
+            let is_unconfirmed = match read.panel.basis {
+                Basis::Epoch(_) | Basis::Attestations(_) => {
+                    read.panel.set.meets_every_quorum(lacks)
+                }
+                // A share of these says nothing of a quorum, so it takes as many as "ready" does.
+                Basis::Sample | Basis::Pins { .. } => read.panel.is_enough(&lacks, true),
+                // Others than the panel confirm blocks.
+                Basis::Unknown | Basis::Transports | Basis::Lists => false,
+            };
             *height > floor && !given_up.contains(*height) && !is_unconfirmed
         });
     }
