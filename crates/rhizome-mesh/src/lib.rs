@@ -21,7 +21,6 @@
 // Each group of modules uses only its own and those above it. `tests/layers.rs` allows no cycle.
 
 // Plain data.
-mod backlists;
 mod config;
 mod conflicts;
 mod event;
@@ -45,6 +44,7 @@ mod word;
 mod answers;
 mod bulletins;
 mod canvass;
+mod catch_up;
 mod comparisons;
 mod contenders;
 mod disputes;

@@ -9,11 +9,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use rhizome_multicast::Observation;
-use rhizome_wire::wire::Frame;
+use rhizome_wire::wire::{Frame, Inventory, MAX_HEIGHTS};
 
 use super::*;
+use crate::config::{Config, EARLY_BLOCKS};
 use crate::fixtures::{ME, config, header, multicast, observations, peer};
-use crate::inventories::Inventories;
 use crate::table::{Change, retention};
 use crate::{Event, Header, Identity, Member, Recovered, Ristretto, Roster, Schedule};
 
@@ -96,8 +96,8 @@ impl Node {
     }
 
     fn admits(&mut self, header: &SignedHeader, is_signed: bool) -> bool {
-        let Node { gate, table, multicast, .. } = self;
-        gate.handle_verified(peer(0), (header, None), is_signed, table, multicast)
+        let Node { gate, table, inventories, multicast, .. } = self;
+        gate.handle_verified(peer(0), (header, None), is_signed, (table, inventories), multicast)
     }
 
     /// A neighbour sends a header, and the block follows if it is taken. Returns whether it was.

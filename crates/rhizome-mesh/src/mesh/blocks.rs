@@ -62,6 +62,7 @@ impl<B: Backend> Mesh<B> {
             return self.refuse_headers(now, from, &[bytes]);
         };
         self.compare_header(now, from, &header);
+        self.record_answer(from.slot, header.height());
         let Mesh { table, multicast, .. } = self;
         let born =
             multicast.neighbours().get(from.slot).and_then(|sender| sender.date_header(now, age));
@@ -80,7 +81,13 @@ impl<B: Backend> Mesh<B> {
                 && table.lacks(header.height())
                 && !self.gate.may_stream(&header, table);
             let born = born.map(|born| if has_waited { now } else { born });
-            self.gate.handle_header(now, from, (header, born), table, multicast);
+            self.gate.handle_header(
+                now,
+                from,
+                (header, born),
+                (table, &self.inventories),
+                multicast,
+            );
         }
     }
 
@@ -201,6 +208,7 @@ impl<B: Backend> Mesh<B> {
     pub fn handle_stored(&mut self, now: Time, height: Height, stored: bool) {
         if let Some(entry) = self.table.listed(height).filter(|_| stored) {
             self.disputes.record_delivered(&entry.header);
+            self.arrears.record_stored(now, entry, &self.table, &self.inventories);
         }
         self.table.handle_stored(now, height, stored, &mut self.multicast);
         self.polls.review(now, &Holdings { table: &self.table, gate: &self.gate });

@@ -1,18 +1,18 @@
 //! Catching up: which of the neighbours' blocks the node lacks, and the requests for them.
 
-use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
 use rhizome_link::Time;
 use rhizome_multicast::backend::Backend;
+use rhizome_multicast::slot::Slot;
 use rhizome_multicast::time::LIVE_FOR;
 use rhizome_wire::names::Height;
-use rhizome_wire::wire::{Frame, Inventory, MAX_ASKED};
+use rhizome_wire::spans::Span;
+use rhizome_wire::wire::{Backlist, Inventory};
 
 use super::Mesh;
-use crate::config::READY_WINDOW;
+use crate::catch_up::owed;
 use crate::event::Event;
 use crate::report::NotReady;
 use crate::table::{Entry, Role, retention};
@@ -33,22 +33,23 @@ impl<B: Backend> Mesh<B> {
             && self.gate.may_admit(height).is_none()
     }
 
-    /// At a node with no epoch: about how many blocks of its window it has yet to fetch. The newest are left out, since
-    /// "ready" speaks of those. A witness counts what it lacks in its [status](Self::epoch_status).
+    /// About how many blocks of its window and its tail the node has yet to fetch. The newest are left out, since
+    /// "ready" speaks of those.
     pub fn older_blocks_lacked(&self) -> usize {
-        if self.epoch().is_some() {
-            return 0;
-        }
-        // The height below a listed one stands for any page that is missing there.
-        let listed = self.inventories.all_listed().flat_map(|height| [height, height.below()]);
-        let heights = BTreeSet::from_iter(listed).into_iter().rev();
-        let held = heights.filter(|&height| self.inventories.may_be_widely_kept(height));
-        let is_lacked = |&height: &Height| match self.table.listed(height) {
-            Some(entry) => entry.is_lacking() && entry.is_awaited(),
-            None => self.awaits_header(height),
+        let Mesh { table, gate, inventories, .. } = self;
+        let is_awaited = |height| match gate.may_admit(height) {
+            // A block of the window that finds no place is none that the node would keep.
+            Some(true) => {
+                table.is_in_tail(height)
+                    || table.lacks_leader(height)
+                    || gate.awaits_verdict(height, table)
+            }
+            Some(false) => false,
+            None => table.stored_rival(height).is_none(),
         };
-        let offered = held.take(self.table.retain()).skip(READY_WINDOW).filter(is_lacked);
-        BTreeSet::from_iter(offered.chain(self.inquiries.rechecks.omissions.awaited())).len()
+        let mut lacked = self.arrears.heights((table, inventories), is_awaited);
+        lacked.extend(self.inquiries.rechecks.omissions.awaited());
+        lacked.len()
     }
 
     /// Whether the node has so many of the `newest` blocks that its neighbours offer. A block that only few offer counts if it `may_matter`.
@@ -65,8 +66,13 @@ impl<B: Backend> Mesh<B> {
         if retention::is_host_behind(&self.table) {
             return Err(NotReady::HostBehind);
         }
-        let lacking =
-            |slot, inventory: &_| self.gate.lacking(slot, inventory, &self.table, &self.config);
+        let lacking = |slot, inventory: &_| {
+            owed::newest_of(
+                inventory,
+                |at| self.gate.has_shown(slot, at),
+                (&self.table, &self.config),
+            )
+        };
         let is_abreast = self.inventories.is_abreast(lagging, lacking);
         // A node that waits for the position does not sync either, and the position is the better reason.
         if is_abreast != Err(NotReady::NoPosition) {
@@ -151,59 +157,55 @@ impl<B: Backend> Mesh<B> {
         let config = &self.config;
         let links = &mut self.multicast.links();
         inventories.send(now, table.position().get(), (table.heights(), table.is_filling()), links);
-        let lacking = |slot, inventory: &_| self.gate.lacking(slot, inventory, table, config);
+        let has_shown = |slot, height| self.gate.has_shown(slot, height);
+        let lacking = |slot, inventory: &_| {
+            owed::newest_of(inventory, |at| has_shown(slot, at), (table, config))
+        };
         inventories.request_headers(now, lacking, links);
+        self.requests.send(now, (table, config, inventories), has_shown, links);
+        if (Inventory { heights: table.heights(), ..Inventory::default() }).is_full() {
+            let heights_from = |first| table.heights_from(first);
+            inventories.backlists().send(now, (heights_from, table.is_filling()), links);
+        }
+        self.arrears.handle_upkeep(now, inventories);
         self.comparisons.handle_upkeep(now, (table, &self.disputes), links);
         self.disputes.handle_upkeep(now, table.floor(), links);
         self.twins.handle_upkeep(now, table.floor(), links);
         let resent = self.producer.poll_resend(now, table, inventories, &self.multicast);
         self.events.extend(resent.map(|name| Event::Load { name }));
         self.fetcher.handle_upkeep(now, table, inventories, &mut self.multicast);
-        self.review_backlists(now);
         self.follow_table(now);
     }
 
-    fn review_backlists(&mut self, now: Time) {
-        let Mesh { table, gate, inventories, .. } = self;
-        let mut links = self.multicast.links();
-        if (Inventory { heights: table.heights(), ..Inventory::default() }).is_full() {
-            let heights_from = |first| table.heights_from(first);
-            inventories.backlists().send(now, (heights_from, table.is_filling()), &mut links);
+    pub(super) fn handle_inventory(&mut self, now: Time, slot: Slot, inventory: Inventory) {
+        if !self.multicast.neighbours().is_source(slot) {
+            return self.inventories.backlists().handle_follower(slot, inventory);
         }
-        // The newest headers come first, and show how many older ones the window has room for.
-        if inventories.synced(now).is_err() {
-            return;
-        }
-        let takes_tail = !table.has_enough_to_fetch(inventories);
-        let waits_for_host = retention::waits_for_host(table);
-        for (slot, neighbour) in links.neighbours.sources() {
-            let Some(lowest) = inventories.lowest(slot) else { continue };
-            let is_news = |&height: &Height| {
-                height < lowest && table.lacks(height) && !gate.has_shown(slot, height)
-            };
-            let listed = inventories.backlists().heights(slot);
-            let next = Vec::from_iter(retention::next_early(table, listed).filter(is_news));
-            let heights = if waits_for_host {
-                // Any other header would only wait in the gate.
-                retention::around_host(table, inventories.backlists().heights(slot))
-                    .filter(is_news)
-                    .sample(links.rng, MAX_ASKED)
-            } else if !next.is_empty() {
-                next
-            } else {
-                // Early headers that wait for a place must not keep out those that the position has passed.
-                let passed = lowest.min(table.position().reached().plus(1));
-                let takes_passed = LazyCell::new(|| gate.takes_older(slot, passed, table));
-                let takes_others = LazyCell::new(|| gate.takes_older(slot, lowest, table));
-                let wants = |height| {
-                    is_news(&height) && if height < passed { *takes_passed } else { *takes_others }
-                };
-                let above = if takes_tail { Height::ZERO } else { table.edge() };
-                inventories.backlists().poll_request(slot, (above, wants), links.rng)
-            };
-            if !heights.is_empty() {
-                links.send(neighbour.id, &Frame::HeaderRequest(heights));
-            }
+        let lowest = inventory.heights.last().filter(|_| inventory.is_full());
+        let span = lowest.map_or(Height::ZERO, |&(height, _)| height)..=Height::MAX;
+        self.inventories.handle_inventory(now, slot, inventory);
+        self.line_up(slot, span);
+    }
+
+    pub(super) fn handle_backlist(&mut self, slot: Slot, page: Backlist) {
+        let span = page.range.clone();
+        self.inventories.backlists().handle_page(slot, page);
+        self.line_up(slot, span);
+    }
+
+    /// Tells the requests what a neighbour now lists of these heights.
+    fn line_up(&mut self, slot: Slot, span: Span) {
+        let listed = self.inventories.listed(slot, span.clone()).map(|(height, _)| height);
+        let lacked =
+            listed.filter(|&at| self.table.lacks(at) && !self.gate.has_shown_ignored(slot, at));
+        self.requests.handle_listed(slot, span, lacked.collect());
+    }
+
+    pub(super) fn record_answer(&mut self, slot: Slot, height: Height) {
+        if self.table.lacks(height)
+            && self.inventories.listed(slot, height..=height).next().is_some()
+        {
+            self.requests.record_answer(slot, height);
         }
     }
 }

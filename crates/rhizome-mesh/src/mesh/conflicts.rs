@@ -82,7 +82,13 @@ impl<B: Backend> Mesh<B> {
                 && multicast.neighbours().is_source(from.slot)
                 && table.listed(height).is_some_and(|entry| entry.header.hash() != header.hash())
             {
-                gate.handle_header(now, from, (header.clone(), None), table, multicast);
+                gate.handle_header(
+                    now,
+                    from,
+                    (header.clone(), None),
+                    (table, &self.inventories),
+                    multicast,
+                );
             }
         }
     }

@@ -194,15 +194,8 @@ impl<B: Backend> Mesh<B> {
             Frame::Conflict(headers) => self.handle_conflict(now, from, headers),
             Frame::ConflictHeard(height, tag) => self.disputes.handle_heard(slot, (height, tag)),
             Frame::Adverts(all) => self.multicast.handle_adverts(now, slot, all),
-            Frame::Backlist(page) => {
-                self.inventories
-                    .backlists()
-                    .handle_page(slot, page, |height| self.table.lacks(height))
-            }
-            Frame::Inventory(inventory) if !self.multicast.neighbours().is_source(slot) => {
-                self.inventories.backlists().handle_follower(slot, inventory)
-            }
-            Frame::Inventory(inventory) => self.inventories.handle_inventory(now, slot, inventory),
+            Frame::Backlist(page) => self.handle_backlist(slot, page),
+            Frame::Inventory(inventory) => self.handle_inventory(now, slot, inventory),
             Frame::Bulletins(bulletins) => {
                 let roster = &self.config.roster;
                 if self.bulletins.handle_bulletins::<B>(now, slot, bulletins, roster).is_err() {

@@ -34,6 +34,8 @@ impl<B: Backend> Mesh<B> {
             self.producer.handle_roster(&self.table);
         }
         self.gate.handle_roster(&self.table);
+        let named = first..=first.below().plus(leaders.len() as u64);
+        self.requests.renew(named, &self.table, &self.inventories);
         self.reconsider_headers(now);
         self.follow_table(now);
         Ok(true)

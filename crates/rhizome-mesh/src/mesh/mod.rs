@@ -40,6 +40,7 @@ use rhizome_wire::names::Height;
 
 use crate::bulletins::Bulletins;
 use crate::canvass::Canvasses;
+use crate::catch_up::{Arrears, Requests};
 use crate::comparisons::Comparisons;
 use crate::config::{Config, ConfigError};
 use crate::contenders::Contenders;
@@ -76,6 +77,8 @@ pub struct Mesh<B: Backend> {
     gate: Gate,
     send_times: send_times::SendTimes,
     inventories: Inventories,
+    requests: Requests,
+    arrears: Arrears,
     epochs: Epochs,
     heir: Heir,
     polls: Polls,
@@ -122,6 +125,8 @@ impl<B: Backend> Mesh<B> {
             gate: Gate::default(),
             send_times: Default::default(),
             inventories: Inventories::new(now, &config),
+            requests: Requests::default(),
+            arrears: Arrears::default(),
             bulletins: Bulletins::recover::<B>(&recovered.bulletins, &config.roster),
             comparisons: Comparisons::default(),
             contenders: Contenders::default(),

@@ -156,6 +156,7 @@ impl<B: Backend> Mesh<B> {
         self.bulletins.handle_roster(&self.config.roster);
         let disowned = self.table.set_roster(now, &self.config.roster, &mut self.multicast);
         self.gate.handle_roster(&self.table);
+        self.requests.renew(Height::ZERO..=Height::MAX, &self.table, &self.inventories);
         self.producer.handle_roster(&self.table);
         let next_height = Holdings { table: &self.table, gate: &self.gate }.next_height();
         self.epochs.handle_roster(now, &self.config.roster, next_height);

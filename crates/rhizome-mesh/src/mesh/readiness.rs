@@ -116,10 +116,11 @@ impl<B: Backend> Mesh<B> {
         {
             self.polls.settle();
         }
-        // A newcomer fetches its whole window while the old witnesses serve, so that the handover's pause is short.
+        // A newcomer fetches its window and its tail while the old witnesses serve: they may be gone after the handover.
         if self.polls.is_settled()
             && self.epochs.is_newcomer()
             && self.is_level_with_neighbours(now, (self.table.retain(), 0), |_| true).is_ok()
+            && self.older_blocks_lacked() == 0
         {
             self.epochs.handle_caught_up(now);
         }

@@ -36,6 +36,7 @@ impl<B: Backend> Mesh<B> {
                 self.disputes.join(slot);
                 self.twins.join(slot);
                 self.loads.join(slot);
+                self.requests.join(slot);
                 self.searches.join(slot);
                 if let Some(neighbour) = self.multicast.neighbours().get(slot) {
                     self.view.join(slot, neighbour.id, neighbour.is_source());
@@ -46,6 +47,7 @@ impl<B: Backend> Mesh<B> {
             }
             Report::Left { from: Sender { slot, id }, failed } => {
                 self.inventories.leave(slot);
+                self.requests.leave(slot);
                 self.searches.leave(slot);
                 self.view.leave(slot);
                 self.disputes.leave(slot);
@@ -123,7 +125,7 @@ impl<B: Backend> Mesh<B> {
             from,
             (&header, born),
             signed,
-            &self.table,
+            (&self.table, &self.inventories),
             &mut self.multicast,
         ) {
             if header.is_segment() {

@@ -40,7 +40,7 @@ pub(super) struct Tail {
     /// The lowest height that the tail kept at the last review, if it kept any.
     kept_from: Option<Height>,
     reviewed_at: Time,
-    /// The heights up to the edge whose headers wait in the gate, and whose blocks most neighbours offer.
+    /// The heights up to the position or the edge whose headers wait in the gate, and whose blocks most neighbours offer.
     attested: BTreeSet<Height>,
     /// How many of the blocks that the start found fit the [`Limits`].
     pub found: usize,
@@ -141,15 +141,20 @@ impl Table {
         put_off: impl Iterator<Item = Height>,
         inventories: &Inventories,
     ) -> bool {
-        let offered = put_off.filter(|&at| self.is_in_tail(at) && inventories.do_most_offer(at));
+        let passed = if self.keeps_by_time() { self.position.reached() } else { Height::ZERO };
+        let passed = put_off.filter(|&at| at <= passed || self.is_in_tail(at));
+        let offered = passed.filter(|&at| inventories.do_most_offer(at));
         let attested = BTreeSet::from_iter(offered);
         let has_news = !attested.is_subset(&self.tail.attested);
         self.tail.attested = attested;
         has_news
     }
 
+    /// Whether a block that has no place may come on the neighbours' word. No pruning would make room for one in the window.
     pub(super) fn is_attested(&self, height: Height) -> bool {
         self.tail.attested.contains(&height)
+            && (self.is_in_tail(height)
+                || self.limits().admit(self.entries.len(), self.entries.bytes()))
     }
 
     /// Whether the node has listed as much of the tail as it can fetch soon. Blocks that fail do not count.

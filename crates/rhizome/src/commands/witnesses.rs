@@ -18,10 +18,7 @@ pub fn problems(status: &Status) -> Vec<String> {
             .push(format!("none of its blocks has been confirmed for {} s", status.unconfirmed_s));
     }
     if status.older_blocks_lacked > 0 {
-        problems.push(format!(
-            "it has yet to copy {} older blocks of its window",
-            status.older_blocks_lacked
-        ));
+        problems.push(format!("it has yet to copy {} older blocks", status.older_blocks_lacked));
     }
     problems.extend(status.awaits_handover.then(|| CHANGING.into()));
     let Some(epoch) = &status.epoch else { return problems };

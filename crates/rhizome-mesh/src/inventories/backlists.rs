@@ -6,28 +6,24 @@
 //!
 //! Invariant: a backlist is a hint like an inventory, and plays no part in being synced.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use rand::Rng;
-use rand::seq::IteratorRandom;
 use rhizome_link::Time;
 use rhizome_multicast::Links;
 use rhizome_multicast::slot::{Slot, Slots};
 use rhizome_multicast::time::REPEAT_EVERY;
 use rhizome_wire::names::Height;
-use rhizome_wire::wire::{Backlist, Frame, Inventory, MAX_ASKED, find};
+use rhizome_wire::spans::{Span, Spans};
+use rhizome_wire::wire::{Backlist, Frame, Inventory, find};
 
 /// The pause after the last page.
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
 /// The most heights that are remembered of one neighbour. It is more than the largest window has.
-const MAX_LISTED: usize = 16_384;
+pub(crate) const MAX_LISTED: usize = 16_384;
 /// The most pages whose ranges are remembered of one neighbour: several rounds of the longest backlist.
 const MAX_PAGES: usize = 512;
-
-/// Headers are asked for from among so many of the oldest, since neighbours prune those first.
-const DRAWN_FROM: usize = 8 * MAX_ASKED;
 
 /// What one neighbour's pages have said.
 #[derive(Default)]
@@ -36,8 +32,6 @@ struct Pages {
     heights: Vec<(Height, bool)>,
     /// The ranges of the latest pages.
     ranges: VecDeque<RangeInclusive<Height>>,
-    /// The heights whose headers have not been asked for since their page came.
-    to_ask: BTreeSet<Height>,
     /// Whether the neighbour was filling when it sent the lowest of the heights. Its inventory may be newer than they.
     was_filling: bool,
 }
@@ -71,21 +65,13 @@ impl Backlists {
     pub fn handle_follower(&mut self, slot: Slot, inventory: Inventory) {
         let lowest = inventory.heights.last().filter(|_| inventory.is_full());
         let range = lowest.map_or(Height::ZERO, |&(height, _)| height)..=Height::MAX;
-        self.handle_page(slot, Backlist { range, heights: inventory.heights }, |_| false);
+        self.handle_page(slot, Backlist { range, heights: inventory.heights });
     }
 
-    /// Takes in a neighbour's page. The headers that the node `lacks` will be asked for.
-    pub fn handle_page(&mut self, slot: Slot, page: Backlist, lacks: impl Fn(Height) -> bool) {
+    pub fn handle_page(&mut self, slot: Slot, page: Backlist) {
         let Some(pages) = self.heard.get_mut(slot) else { return };
         pages.was_filling = page.is_filling().unwrap_or(pages.was_filling);
         let Backlist { range, heights } = page;
-        pages.to_ask.extract_if(range.clone(), |_| true).for_each(drop);
-        pages
-            .to_ask
-            .extend(heights.iter().map(|&(height, _)| height).filter(|&height| lacks(height)));
-        while pages.to_ask.len() > MAX_LISTED {
-            pages.to_ask.pop_first();
-        }
         let from = pages.heights.partition_point(|(height, _)| height > range.end());
         let to = pages.heights.partition_point(|(height, _)| height >= range.start());
         pages.heights.splice(from..to, heights);
@@ -99,10 +85,15 @@ impl Backlists {
         self.heard.get(slot).is_some_and(|pages| find(&pages.heights, height) == Some(true))
     }
 
-    /// The heights that a neighbour's pages list, highest first.
-    pub fn heights(&self, slot: Slot) -> impl DoubleEndedIterator<Item = Height> + Clone {
-        let heights = self.heard.get(slot).map_or(&[][..], |pages| &pages.heights);
-        heights.iter().map(|&(height, _)| height)
+    /// The heights that a neighbour's pages list, highest first, each with whether it is held.
+    pub fn heights(&self, slot: Slot) -> &[(Height, bool)] {
+        self.heard.get(slot).map_or(&[], |pages| &pages.heights)
+    }
+
+    /// Whether this neighbour's pages have spoken of all these heights.
+    pub fn covers_all(&self, slot: Slot, span: Span) -> bool {
+        let ranges = |pages: &Pages| Spans::covering(pages.ranges.iter().cloned().collect());
+        self.heard.get(slot).is_some_and(|pages| ranges(pages).covers(span))
     }
 
     /// Whether a page of this neighbour's has spoken of a height.
@@ -139,26 +130,5 @@ impl Backlists {
         };
         let frame = Frame::Backlist(page);
         links.send_to_all(&frame);
-    }
-
-    /// Draws a few heights `above` one, whose headers to ask a neighbour for, so that neighbours share the work.
-    /// Those that the node no longer `wants`, and those that do not come, wait for their next page.
-    pub fn poll_request(
-        &mut self,
-        slot: Slot,
-        (above, wants): (Height, impl Fn(Height) -> bool),
-        rng: &mut impl Rng,
-    ) -> Vec<Height> {
-        let Some(Pages { to_ask, .. }) = self.heard.get_mut(slot) else { return Vec::new() };
-        let (mut oldest, mut spent) = (Vec::new(), Vec::new());
-        for &height in to_ask.range(above.plus(1)..) {
-            if wants(height) { &mut oldest } else { &mut spent }.push(height);
-            if oldest.len() == DRAWN_FROM {
-                break;
-            }
-        }
-        let drawn = oldest.into_iter().sample(rng, MAX_ASKED);
-        spent.iter().chain(&drawn).for_each(|height| _ = to_ask.remove(height));
-        drawn
     }
 }

@@ -6,6 +6,8 @@
 //! Invariant: nothing in an inventory is verified. An inventory can make this node ask and wait,
 //! for a bounded time, but only a signed header makes a height exist.
 
+mod backlists;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -15,9 +17,11 @@ use rhizome_multicast::Links;
 use rhizome_multicast::slot::{Slot, SlotSet, Slots};
 use rhizome_multicast::time::{REPEAT_EVERY, STALE_AFTER};
 use rhizome_wire::names::Height;
+use rhizome_wire::spans::Span;
 use rhizome_wire::wire::{Frame, Inventory, MAX_ASKED, find};
 
-use crate::backlists::Backlists;
+use self::backlists::Backlists;
+pub(crate) use self::backlists::MAX_LISTED;
 use crate::config::Config;
 use crate::report::NotReady;
 
@@ -119,7 +123,7 @@ impl Inventories {
     }
 
     /// The lowest height in a neighbour's inventory.
-    pub fn lowest(&self, slot: Slot) -> Option<Height> {
+    fn lowest(&self, slot: Slot) -> Option<Height> {
         self.heard.get(slot)?.0.heights.last().map(|&(height, _)| height)
     }
 
@@ -144,7 +148,7 @@ impl Inventories {
 
     fn past(&self, height: Height) -> impl Iterator<Item = (Slot, &Inventory)> {
         let past = self.heard.iter().filter(move |&(slot, (inventory, _))| {
-            let older = self.backlists.heights(slot).next_back();
+            let older = self.backlists.heights(slot).last().map(|&(height, _)| height);
             (!inventory.is_full() || self.backlists.covers(slot, height))
                 && older.or(self.lowest(slot)).is_some_and(|lowest| lowest > height)
         });
@@ -219,6 +223,11 @@ impl Inventories {
     /// Since when this node has been synced, unless it has heard no neighbour of late.
     pub fn in_touch_since(&self, now: Time) -> Option<Time> {
         self.synced_at.filter(|_| now - self.heard_at < STALE_AFTER)
+    }
+
+    /// Whether the node is synced, or the newest headers have had their time. It may be unable to take those.
+    pub fn has_had_time_to_sync(&self, now: Time) -> bool {
+        self.synced(now).is_ok() || now - self.first_heard_at >= BACK_UP_WITHIN
     }
 
     pub fn synced_at(&self) -> Option<Time> {
@@ -297,11 +306,42 @@ impl Inventories {
         count > 0 && count * 3 >= neighbours
     }
 
-    /// Every height that a neighbour lists, with repeats.
-    pub fn all_listed(&self) -> impl Iterator<Item = Height> {
-        self.heard.iter().flat_map(|(slot, (inventory, _))| {
-            inventory.heights.iter().map(|&(height, _)| height).chain(self.backlists.heights(slot))
-        })
+    /// The neighbours that have sent an inventory.
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.heard.iter().map(|(slot, _)| slot)
+    }
+
+    pub fn latest(&self, slot: Slot) -> Option<&Inventory> {
+        self.heard.get(slot).map(|(inventory, _)| inventory)
+    }
+
+    /// The heights of a span that a neighbour lists, each with whether it is held: those of its inventory, and then
+    /// those that are [left out](Self::is_left_out), both highest first.
+    pub fn listed(
+        &self,
+        slot: Slot,
+        span: Span,
+    ) -> impl DoubleEndedIterator<Item = (Height, bool)> {
+        let recent = self.latest(slot).map_or(&[][..], |inventory| &inventory.heights);
+        let older = within(self.backlists.heights(slot), &span).iter();
+        let older = older.filter(move |&&(height, _)| passes_over(recent, height));
+        within(recent, &span).iter().chain(older).copied()
+    }
+
+    /// Whether a neighbour's inventory has had no room for a height, so that only its backlist can have it.
+    pub fn is_left_out(&self, slot: Slot, height: Height) -> bool {
+        let inventory = self.latest(slot);
+        inventory
+            .is_some_and(|inventory| passes_over(&inventory.heights, height) && inventory.is_full())
+    }
+
+    /// The heights `from` one up to a neighbour's inventory, if it has yet to send a page of them.
+    pub fn untold(&self, slot: Slot, from: Height) -> Option<Span> {
+        let below = self.lowest(slot)?.below();
+        let is_untold = from <= below
+            && self.is_left_out(slot, below)
+            && !self.backlists.covers_all(slot, from..=below);
+        is_untold.then_some(from..=below)
     }
 
     pub fn do_most_offer(&self, height: Height) -> bool {
@@ -440,6 +480,20 @@ impl Inventories {
     }
 }
 
+/// Whether these falling heights begin above a height, and do not have it.
+fn passes_over(heights: &[(Height, bool)], height: Height) -> bool {
+    let (Some(&(highest, _)), Some(&(lowest, _))) = (heights.first(), heights.last()) else {
+        return false;
+    };
+    height < lowest || height < highest && find(heights, height).is_none()
+}
+
+/// Those of these falling heights that lie in a span.
+fn within<'a>(heights: &'a [(Height, bool)], span: &Span) -> &'a [(Height, bool)] {
+    let heights = &heights[heights.partition_point(|(height, _)| height > span.end())..];
+    &heights[..heights.partition_point(|(height, _)| height >= span.start())]
+}
+
 #[cfg(test)]
 mod tests {
     use rhizome_wire::wire::Backlist;
@@ -508,7 +562,7 @@ mod tests {
         inventories.handle_inventory(at(100), 0, newer);
         let has_pruned = [true, false].map(|is_filling| {
             let page = Backlist::fitting(Backlist::first_height(is_filling), heights.clone());
-            inventories.backlists().handle_page(0, page, |_| false);
+            inventories.backlists().handle_page(0, page);
             inventories.have_most_pruned(Height(1))
         });
         assert_eq!(has_pruned, [false, true]);

@@ -1,0 +1,11 @@
+//! Getting the blocks that a node has missed.
+//!
+//! [`owed`] lists those blocks in order. The [`requests`] for headers, the gate's rooms, the fetches and the
+//! [`arrears`] that `status` reports all go by that list.
+
+mod arrears;
+pub(crate) mod owed;
+mod requests;
+
+pub(crate) use self::arrears::Arrears;
+pub(crate) use self::requests::Requests;
