@@ -76,6 +76,7 @@ pub use epochs::{Epoch, saved_epoch};
 pub use event::{Beginning, Event, Fetched, MAX_EPOCH_LEN, Message, NoBlock, Origin, Recovered};
 pub use evidence::{Equivocation, EvidenceError};
 pub use judge::{Admission, Judge};
+pub use leaders::leaders_as_records;
 pub use mesh::Mesh;
 pub use produce::{FormatError, FormatPlan, MAX_BEGUN, MIN_SHARE, StreamId};
 pub use report::{EpochStatus, LeadersError, MAX_LEADERS, NotReady, PublishError, Status};

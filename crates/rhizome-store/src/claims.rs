@@ -24,7 +24,7 @@ impl Store {
             let (hash, claims) = file.split_first_chunk()?;
             (BlockHash::of(claims).0 == *hash).then(|| Bytes::copy_from_slice(claims))
         };
-        match Lookup::from(self.disk.read(CLAIMS, 32 + MAX_CLAIMS_LEN)).parse(parse) {
+        match self.read_patiently(CLAIMS, 32 + MAX_CLAIMS_LEN).parse(parse) {
             // The last process may have ended before the file's name was durable.
             Lookup::Found(claims) => return self.disk.sync_dir("").map(|()| claims),
             Lookup::Absent => {}

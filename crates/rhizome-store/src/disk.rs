@@ -7,11 +7,12 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::slice;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tracing::warn;
 
-use super::lookup::unreadable;
+use super::lookup::{Lookup, unreadable};
 use super::spare_names::{Kind, Names};
 use super::{BLOCKS, EVIDENCE, OpenError};
 
@@ -48,6 +49,11 @@ pub trait Disk: Send + Sync {
         true
     }
 
+    /// Waits before a failed read is repeated.
+    fn pause(&self, duration: Duration) {
+        std::thread::sleep(duration);
+    }
+
     /// Drops a synced file from the system's cache, so that the next read meets the device. This is only advice.
     fn uncache(&self, _name: &str) {}
 
@@ -71,6 +77,17 @@ pub trait Disk: Send + Sync {
         // A part of the file would use up what space a full disk has left.
         replaced.and_then(|()| self.rename(&new, name)).inspect_err(|_| drop(self.remove(&new)))
     }
+}
+
+/// Repeats a start's lookup for a second and a half while it shows nothing, since the disk's trouble may pass.
+pub fn patiently<T>(disk: &dyn Disk, look_up: impl Fn() -> Lookup<T>) -> Lookup<T> {
+    for pause_ms in [100, 200, 400, 800] {
+        match look_up() {
+            Lookup::Unknown(_) => disk.pause(Duration::from_millis(pause_ms)),
+            known => return known,
+        }
+    }
+    look_up()
 }
 
 /// Whether a write failed for lack of space.

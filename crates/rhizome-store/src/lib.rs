@@ -45,6 +45,7 @@ mod abandoned;
 mod blocks;
 mod changes;
 mod claims;
+mod copies;
 mod crew;
 mod disk;
 mod disowned;
@@ -310,8 +311,8 @@ impl Store {
             is_unproven: self.is_unproven()?,
             entered,
             bulletins,
-            leaders: self.remembered_leaders(),
-            formats: self.remembered_formats(),
+            leaders: self.remembered_leaders()?,
+            formats: self.remembered_formats()?,
             skips,
             ..Found::default()
         };

@@ -2,7 +2,9 @@
 //!
 //! A node runs on without any of these files, and gives no wrong answer for that. One that is damaged or cannot be
 //! written is logged, and is among [`Store::file_errors`] until it has been written again. One that cannot be read may be intact,
-//! so that fails the start if answers rest on it, as on `given-position`. The others are hints.
+//! so it is read again
+//! for a while. Then the start fails if answers rest on the file, as on `given-position`, or only the host knows what it
+//! held, as for the [`copies`](super::copies). What the others held, the node learns again from other nodes.
 //!
 //! A node that goes without `skips` promises what that file may waive. So the file's checksum has a salt, which is in the log
 //! and changes at such a start: no later one can then take the file for sound.
@@ -11,10 +13,12 @@ use std::fmt::Display;
 use std::io;
 
 use bytes::Bytes;
-use rhizome_mesh::{BlockHash, Height, PublicKey, Rates, Span};
+use rhizome_mesh::{BlockHash, Height, PublicKey, Rates, Span, leaders_as_records};
 use tracing::error;
 
 use super::Store;
+use super::copies::Copies;
+use super::disk::patiently;
 use super::lookup::{Lookup, unreadable};
 use super::record::Topic;
 
@@ -24,13 +28,10 @@ const CONFIRMED: &str = "confirmed";
 const GIVEN_POSITION: &str = "given-position";
 const UNPROVEN: &str = "unproven";
 const BULLETINS: &str = "bulletins";
-const LEADERS: &str = "leaders";
-const MAX_LEADERS_BYTES: usize = 8 << 20;
-const FORMATS: &str = "formats";
+const LEADERS: Copies = Copies { name: "leaders", head: leaders_as_records };
+const FORMATS: Copies = Copies { name: "formats", head: <[u8]>::to_vec };
 const SKIPS: &str = "skips";
 const MAX_COUNTED_BYTES: usize = 1 << 17;
-/// So often a start tries to read a file before it goes without.
-const READS: usize = 3;
 const ENTERED: &str = "entered";
 const MAX_REMEMBERED_SPANS: usize = 8192;
 const MAX_REMEMBERED_NEIGHBOURS: usize = 64;
@@ -97,7 +98,7 @@ impl Store {
     }
 
     fn has_mark(&self, name: &'static str) -> io::Result<bool> {
-        match Lookup::from(self.disk.read(name, 0)) {
+        match self.read_patiently(name, 0) {
             Lookup::Found(_) | Lookup::Damaged(_) => Ok(true),
             Lookup::Absent => Ok(false),
             Lookup::Unknown(error) => Err(unreadable(name, &error)),
@@ -119,14 +120,14 @@ impl Store {
         self.replace_durably(BULLETINS, &counted(bytes))
     }
 
-    /// Notes the leaders that the host has named: a hash of the bytes, and those. Without them headers only wait.
+    /// Notes the leaders that the host has named. Without them headers only wait.
     pub fn remember_leaders(&self, bytes: &[u8]) -> io::Result<()> {
-        self.replace_durably(LEADERS, &hashed(bytes))
+        LEADERS.save(self, bytes)
     }
 
-    /// Notes the formats of this node's blocks in the same way. Without them it uses the one that all can read.
+    /// Notes the formats of this node's blocks. Without them it uses the one that all can read.
     pub fn remember_formats(&self, bytes: &[u8]) -> io::Result<()> {
-        self.replace_durably(FORMATS, &hashed(bytes))
+        FORMATS.save(self, bytes)
     }
 
     /// Notes what the mesh has waived and proven of skipped heights: a hash of the bytes, and those.
@@ -177,6 +178,10 @@ impl Store {
         self.report(name, format!("the node has started without the file `{name}`: {why}"));
     }
 
+    pub(super) fn read_patiently(&self, name: &str, most: usize) -> Lookup<Vec<u8>> {
+        patiently(&*self.disk, || self.disk.read(name, most).into())
+    }
+
     /// Gives the default for a file that is missing, cannot be read or does not `parse`.
     fn read_side_file<T: Default>(
         &self,
@@ -184,9 +189,7 @@ impl Store {
         most: usize,
         parse: impl FnOnce(Vec<u8>) -> Option<T>,
     ) -> T {
-        let read = || self.disk.read(name, most);
-        match Lookup::from((1..READS).fold(read(), |last, _| last.or_else(|_| read()))).parse(parse)
-        {
+        match self.read_patiently(name, most).parse(parse) {
             Lookup::Found(value) => return value,
             Lookup::Absent => {}
             Lookup::Damaged(error) | Lookup::Unknown(error) => self.report_lacking(name, &error),
@@ -208,12 +211,12 @@ impl Store {
         self.read_side_file(BULLETINS, 4 + MAX_COUNTED_BYTES, |file| parse_counted(&file))
     }
 
-    pub(super) fn remembered_leaders(&self) -> Bytes {
-        self.read_side_file(LEADERS, MAX_LEADERS_BYTES, |file| parse_hashed(&file))
+    pub(super) fn remembered_leaders(&self) -> io::Result<Bytes> {
+        LEADERS.recover(self)
     }
 
-    pub(super) fn remembered_formats(&self) -> Bytes {
-        self.read_side_file(FORMATS, MAX_COUNTED_BYTES, |file| parse_hashed(&file))
+    pub(super) fn remembered_formats(&self) -> io::Result<Bytes> {
+        FORMATS.recover(self)
     }
 
     pub(super) fn remembered_skips(&self) -> io::Result<Bytes> {
@@ -260,16 +263,6 @@ fn counted(bytes: &[u8]) -> Vec<u8> {
 fn parse_counted(file: &[u8]) -> Option<Bytes> {
     let (len, rest) = file.split_first_chunk()?;
     rest.get(..u32::from_le_bytes(*len) as usize).map(Bytes::copy_from_slice)
-}
-
-/// Counted bytes after their hash.
-fn hashed(bytes: &[u8]) -> Vec<u8> {
-    [&BlockHash::of(bytes).0[..], &counted(bytes)].concat()
-}
-
-fn parse_hashed(file: &[u8]) -> Option<Bytes> {
-    let (hash, rest) = file.split_first_chunk()?;
-    parse_counted(rest).filter(|bytes| BlockHash::of(bytes).0 == *hash)
 }
 
 fn parse_entered(bytes: &[u8]) -> Option<Vec<Span>> {

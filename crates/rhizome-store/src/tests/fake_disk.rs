@@ -170,6 +170,8 @@ impl State {
 }
 
 impl Disk for FakeDisk {
+    fn pause(&self, _: std::time::Duration) {}
+
     fn allows_threads(&self) -> bool {
         false
     }

@@ -4,6 +4,7 @@
 mod abandoned;
 #[cfg(test)]
 mod claims;
+mod copies;
 mod crashes;
 mod damage;
 #[cfg(test)]

@@ -75,7 +75,9 @@ fn a_bad_switch_changes_nothing_and_a_damaged_file_gives_the_usual_format() {
     assert_eq!(node.get("/v1/format").json(), plan);
 
     node.kill();
-    edit(&node.path("formats"), |bytes| bytes[40] ^= 1);
+    edit(&node.path("formats"), |bytes| {
+        bytes.iter_mut().skip(40).step_by(4096).for_each(|byte| *byte ^= 1)
+    });
     node.start();
     assert_eq!(node.get("/v1/format").json()["format"], 2);
     assert!(node.get("/v1/status").json()["file_errors"].to_string().contains("`formats`"));

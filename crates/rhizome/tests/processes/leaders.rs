@@ -96,10 +96,15 @@ fn a_bad_list_changes_nothing_and_a_good_one_outlives_a_kill() {
     let file = node.files.data_dir.join("leaders");
     edit(&file, |bytes| bytes[50] ^= 1);
     node.start();
+    assert_eq!(leader(node, 5).status, 200);
+
+    node.kill();
+    edit(&file, |bytes| bytes.iter_mut().skip(50).step_by(4096).for_each(|byte| *byte ^= 1));
+    node.start();
     leader(node, 5).assert_error(404, "not_named");
     assert!(node.get("/v1/status").json()["file_errors"].to_string().contains("`leaders`"));
     assert_eq!(put(node, 6, &[&keys[3]]).status, 204);
-    assert!(fs::metadata(file).unwrap().len() < 100);
+    assert!(fs::metadata(file).unwrap().len() < 3 * 4096);
 }
 
 #[test]
