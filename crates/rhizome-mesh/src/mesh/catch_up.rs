@@ -8,7 +8,7 @@ use rhizome_multicast::backend::Backend;
 use rhizome_multicast::slot::Slot;
 use rhizome_multicast::time::LIVE_FOR;
 use rhizome_wire::names::Height;
-use rhizome_wire::spans::Span;
+use rhizome_wire::spans::{self, Span};
 use rhizome_wire::wire::{Backlist, Inventory};
 
 use super::Mesh;
@@ -181,10 +181,11 @@ impl<B: Backend> Mesh<B> {
         if !self.multicast.neighbours().is_source(slot) {
             return self.inventories.backlists().handle_follower(slot, inventory);
         }
-        let lowest = inventory.heights.last().filter(|_| inventory.is_full());
-        let span = lowest.map_or(Height::ZERO, |&(height, _)| height)..=Height::MAX;
+        // A full inventory says nothing of the heights that it leaves out, and those may be thousands.
+        let runs = spans::of_heights(inventory.heights.iter().map(|&(height, _)| height));
+        let spans = if inventory.is_full() { runs } else { vec![Height::ZERO..=Height::MAX] };
         self.inventories.handle_inventory(now, slot, inventory);
-        self.line_up(slot, span);
+        spans.into_iter().for_each(|span| self.line_up(slot, span));
     }
 
     pub(super) fn handle_backlist(&mut self, slot: Slot, page: Backlist) {
