@@ -62,7 +62,7 @@ We first played 580 of the control plane's tests with the tail on. Most that fai
 ## What is left
 
 - A chain whose blocks are all near `max_block_size` has little tail, and no longer the 32 MiB in memory. At 160 blocks a second the tail ends after 51 s.
-- A node without a host fetches only a window of what it missed, as before.
+- A node without a host fetched only a window of what it missed. [That is fixed](bugs/jn6-node-without-a-host-fetches-one-window.md).
 - Neighbours read 32 small blocks a second for a node, and two more for each new block. Behind one pin, a long tail of a chain that has stopped comes slowly.
 - A witness that returns [compares the tail's names by digests](block-rate.md). One that lacks the blocks surveys their names at about 1,000 a second. So does a new one, by reading, while a handover pauses confirmations. Closing the tail in place of that would change the witnesses' protocol, and needs a model first.
 - The audit's `chores`, `limits`, `ordeals` and `extremes` still count 160 files or blocks, and were not run. Most of the control plane plays without a tail, and half of the wide histories play both ways.
