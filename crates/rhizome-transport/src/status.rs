@@ -119,7 +119,7 @@ pub struct Status {
     /// With no `epoch`: the node's pins say that other witnesses are in office than its roster asks for.
     #[serde(default)]
     pub awaits_handover: bool,
-    /// With no `epoch`: how many blocks of its window, below the newest 64, the node has yet to fetch.
+    /// How many blocks below the newest 64, young ones included, neighbours keep and the node has yet to fetch.
     #[serde(default)]
     pub older_blocks_lacked: usize,
     /// This producer [signs nothing](crate::PublishError::Outdated) until it is told what its key has signed.
