@@ -36,7 +36,7 @@ impl Store {
         // A full disk may have delayed the migration. An earlier release would ignore the epoch, so the
         // log's label must shut that release out first.
         self.make_room(&mut self.log.lock())?;
-        let (index, len) = (self.ledger().last_index(), bytes.len() as u32);
+        let (index, len) = (self.ledger().last_kept_index(), bytes.len() as u32);
         let body = [&index.to_le_bytes()[..], &len.to_le_bytes(), bytes].concat();
         let key = checksum_key(self.log.lock().label());
         let copy = [blake3::keyed_hash(&key, &body).as_bytes(), &body[..]].concat();
@@ -76,7 +76,7 @@ impl Store {
                 return Ok(Bytes::new());
             }
         };
-        if copy.index > self.ledger().last_index() {
+        if copy.index > self.ledger().last_kept_index() {
             error!("the log has lost records that the file `epoch` relies on; {AFRESH}");
             labelled?;
             // The file would count again once the log has grown.

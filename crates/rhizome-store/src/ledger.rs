@@ -483,6 +483,12 @@ impl Ledger {
         self.last().index
     }
 
+    /// The index of the newest record that is not lost.
+    pub(crate) fn last_kept_index(&self) -> u64 {
+        let mut records = self.records.values().rev();
+        records.find(|record| record.fact != Fact::Lost).map_or(0, |record| record.index)
+    }
+
     /// How many deliveries this log has recorded.
     pub fn seq(&self) -> u64 {
         self.last().seq

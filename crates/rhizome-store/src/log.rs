@@ -23,7 +23,7 @@ use tracing::warn;
 use super::OpenError;
 use super::disk::{Disk, Writable};
 pub use super::disk::{LOG, MIRROR};
-use super::record::{Label, LogId, Record, SLOT};
+use super::record::{Fact, Label, LogId, Record, SLOT};
 use super::syncs::Pending;
 
 /// More than a log grows to, with a cut-off and evidence for every member of the largest roster.
@@ -266,6 +266,12 @@ fn merge(mirror: &[u8], log: &[u8], label: Label, mut counted: u64) -> (Vec<Reco
     if let Some(hole) = hole {
         let dropped = records.split_off(&hole);
         warn!(records = dropped.len(), "dropped the rest of a torn batch");
+        sound = false;
+    }
+    // Nothing else shows that both files have lost their ends. A record beyond those makes them a hole like any other.
+    if let Some(last) = records.values().next_back().filter(|last| last.index < counted) {
+        let index = counted.saturating_add(1);
+        records.insert(index, Record { index, fact: Fact::Lost, ..last.clone() });
         sound = false;
     }
     (records.into_values().collect(), sound)

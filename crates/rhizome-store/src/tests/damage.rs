@@ -319,3 +319,19 @@ fn no_record_counts_beside_those_of_a_longer_log_that_has_overwritten_the_nodes_
     deliver().or_else(|_| deliver()).unwrap();
     assert_eq!(story(&open(&disk)), "7");
 }
+
+#[test]
+fn records_that_are_lost_from_the_end_of_both_copies_void_all_cursors_too() {
+    for left in 1..=2 {
+        let (disk, store) = delivered(1..=3);
+        let first = entries(&store, None).unwrap()[0].cursor();
+        for name in [LOG, MIRROR] {
+            disk.tamper(name, |file| file[(1 + left) * SLOT..].fill(0));
+        }
+        let store = open(&disk);
+        assert!(!store.ledger().is_whole());
+        assert_eq!(entries(&store, Some(first)), Err(CursorError::Unknown));
+        TestBlock::at(4).deliver(&store).unwrap();
+        assert_eq!(entries(&open(&disk), None), entries(&store, None));
+    }
+}
