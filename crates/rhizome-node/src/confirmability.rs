@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use rhizome_mesh::{Config, Finality, PublicKey, Standing};
+use rhizome_mesh::{Config, Finality, Member, PublicKey, Schedule, Standing};
 
 use crate::ConfigError;
 use crate::chain::cannot_reach_its_witnesses;
@@ -22,6 +22,9 @@ pub(crate) fn check(config: &Config, insists_on_copies: bool) -> Result<(), Conf
     }
     if roster.standing_of(&me) == Standing::Hidden {
         check_pins(config)?;
+    }
+    if !roster.has_epochs() && roster.public_len() > 0 {
+        check_lists(config)?;
     }
     let (wanted, most) = (config.publish_copies, most_copies(config));
     if wanted > most && (insists_on_copies || wanted > USUAL_COPIES) {
@@ -48,6 +51,31 @@ fn check_pins(config: &Config) -> Result<(), ConfigError> {
         Err(ConfigError::NoPublicSentry)
     } else if roster.producers().len() > 1 && !others.all(is_pinned) {
         Err(ConfigError::NoCommonWitnesses)
+    } else {
+        Ok(())
+    }
+}
+
+/// Beside one public member, each producer goes by the witnesses that its own entry lists.
+fn check_lists(config: &Config) -> Result<(), ConfigError> {
+    let roster = &config.roster;
+    let Some(own) = roster.find(&config.identity.key()).map(|me| roster.member(me)) else {
+        return Ok(());
+    };
+    let list = |member: &Member| BTreeSet::from_iter(member.witnesses.iter().copied());
+    let with_itself = |member: &Member| &list(member) | &BTreeSet::from([member.key]);
+    let is_rival = |other: &Member| {
+        let (ours, theirs) = (own.term(), other.term());
+        ours.start() <= theirs.end()
+            && theirs.start() <= ours.end()
+            && list(other) != list(own)
+            && with_itself(other) != with_itself(own)
+    };
+    let mut producers = roster.producers().iter().map(|&id| roster.member(id));
+    if roster.schedule() == Schedule::Any && producers.any(is_rival) {
+        Err(ConfigError::RivalLists)
+    } else if !own.witnesses.is_empty() && cannot_reach_its_witnesses(config) {
+        Err(ConfigError::UnpinnedWitnesses)
     } else {
         Ok(())
     }

@@ -157,6 +157,16 @@ pub enum ConfigError {
         "with several producers and no public member, one could deny a block that another has confirmed; give a member an address and pin it at every producer, or give every producer a `[[pin]]` of every other member"
     )]
     NoCommonWitnesses,
+    /// Without epochs only the public member would be in both producers' quorums, and it is no witness of theirs.
+    #[error(
+        "with hidden members and one public one, producers that may sign the same height need the same `witnesses`, or both could have a block confirmed there; give them one list, or a schedule, or give a second member an address"
+    )]
+    RivalLists,
+    /// The public member forwards only to public ones.
+    #[error(
+        "with under two public members, a producer reaches its `witnesses` only by its own pins, and too few of them are pinned; give it a `[[pin]]` of each"
+    )]
+    UnpinnedWitnesses,
     /// No block could ever get `publish_copies` receipts.
     #[error(
         "`publish_copies` is {wanted}, but this producer has only {most} other witnesses and possible neighbours; lower the setting and restart, or give it more pins or `witnesses`"
@@ -201,7 +211,7 @@ pub enum ConfigError {
     TooManyNewcomers,
     /// The witnesses would change where the members [cannot form epochs](crate::Roster::has_epochs).
     #[error(
-        "with hidden members and under two public ones, witnesses cannot hand over; to change the `witnesses` lists of such a roster, or to change to or from one, stop publishing, wait until every member has the last block, and run `rhizome roster refound` on the new roster"
+        "with hidden members and under two public ones, witnesses cannot hand over; to change the public member or the `witnesses` lists of such a roster, or to change to or from one, stop publishing, wait until every member has the last block, and run `rhizome roster refound` on the new roster"
     )]
     NoHandover,
     /// The roster takes finality back from the host, and does not say which witnesses begin. The value is the founding of

@@ -3,10 +3,11 @@
 //! The log has it as little-endian numbers of 8 bytes. Up to format 9 it was the file `members`.
 //!
 //! ```text
-//! founded | first height | kind | number of members | { member } | { producer | its list }
+//! founded | first height | kind | number of members | { member } | { producer | its list } | public members
 //! ```
 //!
-//! The kind is 1 if there are lists, 2 if finality is the host's, and otherwise 0.
+//! The kind is 1 if there are lists, 2 if finality is the host's, and otherwise 0. Only with lists does one mark of the
+//! public members follow, which 0.6.0 neither writes nor reads.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -37,6 +38,8 @@ pub struct Outline {
     pub finality: Finality,
     /// Each producer's `witnesses`, if the members cannot form epochs.
     lists: Option<BTreeMap<Mark, Mark>>,
+    /// With lists: the public member, if any. Each block must reach it, and all other members go by its word.
+    public: Option<Mark>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -62,7 +65,14 @@ impl From<Unabridged> for Outline {
         let members = Members(members.iter().map(|key| mark([key])).collect());
         let lists =
             lists.map(|lists| lists.iter().map(|(key, list)| (mark([key]), mark(list))).collect());
-        Outline { founded, first_height, members, finality: Finality::Witnesses, lists }
+        Outline {
+            founded,
+            first_height,
+            members,
+            finality: Finality::Witnesses,
+            lists,
+            public: None,
+        }
     }
 }
 
@@ -78,13 +88,15 @@ impl Outline {
             members: roster.ids().map(|id| roster.member(id).key).collect(),
             lists: has_lists.then(|| lists.collect()),
         });
-        Outline { finality: roster.finality(), ..outline }
+        let public = Vec::from_iter(roster.public_members().map(|member| &member.key));
+        Outline { finality: roster.finality(), public: has_lists.then(|| mark(public)), ..outline }
     }
 
     /// Without epochs, nothing makes new witnesses copy from the old ones.
     pub fn can_hand_over_to(&self, next: &Outline) -> bool {
         match (&self.lists, &next.lists) {
             (None, None) => true,
+            _ if self.public.zip(next.public).is_some_and(|(old, new)| old != new) => false,
             (Some(old), Some(new)) => new.iter().all(|(producer, list)| match old.get(producer) {
                 Some(own) => own == list,
                 None => old.values().any(|other| other == list),
@@ -95,12 +107,17 @@ impl Outline {
 
     /// The document for a roster.
     pub(super) fn encode(roster: &Roster) -> Vec<u8> {
-        let Outline { founded, members: Members(members), finality, lists, .. } =
+        let Outline { founded, members: Members(members), finality, lists, public, .. } =
             Outline::of(roster);
         let kind = if finality == Finality::Host { 2 } else { lists.is_some().into() };
         let head = [founded, roster.first_height(), kind, members.len() as u64];
         let lists = lists.into_iter().flatten().flat_map(<[Mark; 2]>::from);
-        head.into_iter().chain(members).chain(lists).flat_map(u64::to_le_bytes).collect()
+        head.into_iter()
+            .chain(members)
+            .chain(lists)
+            .chain(public)
+            .flat_map(u64::to_le_bytes)
+            .collect()
     }
 
     fn decode(document: &[u8]) -> Option<Outline> {
@@ -109,8 +126,17 @@ impl Outline {
         let (founded, first_height, kind) = (next()?, Some(next()?), next()?);
         let finality = if kind == 2 { Finality::Host } else { Finality::Witnesses };
         let members = Members((0..next()?).map(|_| next()).collect::<Option<_>>()?);
-        let lists = (kind == 1).then(|| std::iter::from_fn(|| next().zip(next())).collect());
-        Some(Outline { founded, first_height, members, finality, lists })
+        let rest = Vec::from_iter(numbers);
+        let (pairs, odd) = rest.as_chunks();
+        let lists = (kind == 1).then(|| pairs.iter().copied().map(Into::into).collect());
+        Some(Outline {
+            founded,
+            first_height,
+            members,
+            finality,
+            lists,
+            public: odd.first().copied(),
+        })
     }
 }
 

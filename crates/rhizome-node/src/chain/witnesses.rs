@@ -11,7 +11,7 @@ use rhizome_mesh::{Backend, Config, Height, Mesh, PeerId, PublicKey, Roster, Vot
 /// In place of an epoch's digest: the sender is not in office.
 pub(super) const NO_OFFICE: Digest = [0; _];
 
-/// Whether a producer's pins are too few of its witnesses, in a roster with no public member to forward its questions.
+/// Whether a producer's pins are too few of its witnesses, in a roster without epochs, where nobody forwards its questions to them.
 pub(crate) fn cannot_reach_its_witnesses(config: &Config) -> bool {
     let is_pinned = |key: &PublicKey| {
         config.roster.find(key).is_some() && config.pins.iter().any(|pin| pin.key == *key)

@@ -61,3 +61,4 @@ mod token;
 mod upgrade_at_once;
 mod upgrades;
 mod view;
+mod without_epochs;
