@@ -44,11 +44,24 @@ impl Grant {
         Grant { key, stake, producer, first_height, last_height }
     }
 
-    /// The member's entry in the `last` roster, with what the chain now gives it.
+    /// The member's entry in the `last` roster, with what the chain now gives it. An entry without generators stays a relay's.
     fn with_entry_in(&self, last: &Roster) -> Option<Member> {
         let &Grant { key, stake, producer, first_height, last_height } = self;
-        let former = last.member(last.find(&key)?).clone();
-        Some(Member { stake, producer, first_height, last_height, ..former })
+        let former = Member { stake, ..last.member(last.find(&key)?).clone() };
+        Some(if producer && former.producer {
+            Member { first_height, last_height, ..former }
+        } else {
+            let (generators, signers, witnesses, first_height, last_height) = Default::default();
+            Member {
+                producer: false,
+                generators,
+                signers,
+                witnesses,
+                first_height,
+                last_height,
+                ..former
+            }
+        })
     }
 }
 

@@ -69,3 +69,13 @@ fn a_node_that_is_behind_sifts_alike_by_the_hosts_height() {
     assert_eq!((&behind["roster"], &behind["sifted"]), (&current["roster"], &current["sifted"]));
     assert_eq!(behind["sifted"][0]["index"], 0);
 }
+
+#[test]
+fn a_member_that_is_made_a_producer_without_generators_stays_a_relay() {
+    let (network, members) = with_blocks();
+    let promoted = members[1].to_toml() + "producer = true\nfirst_height = 9\n";
+    let text = roster(Schedule::Any, &members, &[0, 2]).to_toml() + &promoted;
+    let path = format!("/v1/roster?sift=true&seed={}", "ab".repeat(32));
+    let taken = network.nodes[0].request("PUT", &path, &[], text.as_bytes()).json();
+    assert_eq!((&taken["members"], &taken["sifted"][0]["is_member"]), (&json!(3), &json!(true)));
+}
