@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 
 use crate::reloaded::{aside, successor};
 use crate::runtime::Engine;
+use crate::runtime::fetching::Seek;
 use crate::sans_io::{Outcome, Repeat, is_covered_by_word};
 use crate::{
     Driver, FetchError, Host, Memory, Peers, Publish, PublishError, Published, ReloadError,
@@ -185,14 +186,14 @@ impl<H: Host> Transport<H> {
     /// the block: its header may be of a former member, or of anyone who had the bytes. The search ends once
     /// all its callers have gone.
     pub async fn fetch(&self, name: BlockName) -> Result<Block, FetchError> {
-        let answer = self.ask(move |driver| driver.fetch(name, rhizome_mesh::Mesh::fetch)).await?;
+        let answer = self.ask(move |driver| driver.fetch(name, Seek::Fetch)).await?;
         Ok(answer.await.map_err(|_| Stopped)??)
     }
 
     /// Like [`fetch`](Self::fetch), for a caller that may only read: this delivers nothing, and undoes no cancel.
     #[doc(hidden)]
     pub async fn peek(&self, name: BlockName) -> Result<Block, FetchError> {
-        let answer = self.ask(move |driver| driver.fetch(name, rhizome_mesh::Mesh::peek)).await?;
+        let answer = self.ask(move |driver| driver.fetch(name, Seek::Peek)).await?;
         Ok(answer.await.map_err(|_| Stopped)??)
     }
 

@@ -46,7 +46,9 @@ pub async fn proof(
     hash: Hash,
 ) -> Result<impl IntoResponse, Refusal> {
     let read = async {
-        let proof = context.node.seek(name_of(height, hash)?, caller).await?.proof();
+        let name = name_of(height, hash)?;
+        let proof =
+            connection.seek(caller, |caller| context.node.seek(name, caller)).await?.proof();
         let room =
             context.budget.downloads.take_now_for(&connection, proof.len()).ok_or_else(busy)?;
         let held = Held::new(vec![proof.into()], [room.begin(&connection)]);
@@ -80,7 +82,7 @@ pub async fn supply(
     body: Body,
 ) -> Result<StatusCode, Refusal> {
     let roster = context.node.roster();
-    let max = with_proof(roster.max_block_size());
+    let max = with_proof(roster.max_size_by_hash());
     let upload = Upload::read(&context.budget.uploads, &headers, body, max).await?;
     let name = name_of(height, hash)?;
     let Upload { bytes, room: _room } =

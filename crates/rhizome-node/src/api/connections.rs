@@ -30,6 +30,7 @@ use super::error::Refusal;
 use super::seats::{Pool, Seat, Seats, max_connections};
 use super::socket::Socket;
 use crate::Ends;
+use crate::node::Caller;
 
 /// How long a client may send no request, or leave an answer unread.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -75,6 +76,16 @@ impl Connection {
     /// Whether the connection may stay open after its answer.
     pub fn has_common_seat(&self) -> bool {
         self.seat.lock().as_ref().is_some_and(|seat| seat.pool == Pool::Common)
+    }
+
+    /// Runs a search by hash. A client that closes its sending side may have left, or may be waiting. So from then on
+    /// the search goes on as a [reader's](Caller::Reader), which gets the block and has nothing delivered.
+    pub async fn seek<F: Future>(&self, caller: Caller, search: impl Fn(Caller) -> F) -> F::Output {
+        tokio::select! {
+            biased;
+            found = search(caller) => found,
+            () = self.socket.ended(), if caller == Caller::Host => search(Caller::Reader).await,
+        }
     }
 
     /// Ends the connection, and drops what is waiting to be sent on it.

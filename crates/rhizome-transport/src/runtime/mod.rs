@@ -4,7 +4,7 @@ mod bound;
 mod clock;
 mod driver;
 mod engine;
-mod fetching;
+pub(crate) mod fetching;
 mod flow;
 mod inlet;
 mod line;

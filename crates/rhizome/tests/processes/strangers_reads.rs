@@ -1,6 +1,12 @@
 //! A read without the token changes nothing.
 
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::thread::sleep;
+use std::time::Duration;
+
 use rhizome_node::{BlockHash, Schedule};
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::network::{Network, Node, block, eventually, noise, rhizome};
@@ -78,4 +84,26 @@ fn a_stranger_cannot_pose_as_the_archive() {
     let network = Network::ready(1);
     let answer = network.nodes[0].request_as_stranger("GET", "/v1/archive", &[], &[]);
     answer.assert_error(401, "unauthorized");
+}
+
+/// Nothing tells a client that has closed its sending side from one that has left.
+#[test]
+fn a_search_whose_caller_may_have_left_delivers_nothing() {
+    let (network, refused) = with_a_refused_block();
+    let [leader, holder] = &network.nodes[..] else { unreachable!() };
+    holder.await_bytes(1, &refused);
+    let (hash, bearer) = (BlockHash::of(&refused), leader.bearer());
+    eventually("the caller gets the block all the same", || {
+        holder.signal(Signal::STOP);
+        let mut stream = TcpStream::connect(leader.files.api).unwrap();
+        let headers = format!("host: localhost\r\nauthorization: {bearer}");
+        write!(stream, "GET /v1/blocks/1?hash={hash} HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+        stream.shutdown(Shutdown::Write).unwrap();
+        sleep(Duration::from_secs(1));
+        holder.signal(Signal::CONT);
+        let mut answer = Vec::new();
+        stream.read_to_end(&mut answer).unwrap();
+        answer.ends_with(&refused).then_some(())
+    });
+    assert_eq!(delivered(leader), 0);
 }
