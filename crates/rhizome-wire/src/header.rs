@@ -153,13 +153,14 @@ impl Header {
             && self.has_listed_signer(roster)
             && self.generators_in(roster).is_some()
             && self.can_travel(roster)
+            && self.geometry.block_len() <= roster.max_block_size()
     }
 
-    /// Whether a network with this roster could carry the block, whoever signed it.
+    /// Whether a network with this roster could carry the block by hash, whoever signed it.
     pub fn can_travel(&self, roster: &Roster) -> bool {
         self.network == roster.network_id()
             && roster.carries(self.geometry)
-            && self.geometry.block_len() <= roster.max_block_size()
+            && self.geometry.block_len() <= roster.max_size_by_hash()
     }
 
     /// Signs the header, with the producer's key or the [signer](Self::signer)'s.

@@ -162,6 +162,7 @@ impl<B: Backend> Mesh<B> {
         let offerer = (from.slot, self.multicast.neighbours().is_source(from.slot));
         for name in [header.name(), header.exact_name()] {
             match self.searches.handle_offer::<B>(
+                now,
                 &self.table,
                 offerer,
                 hops,

@@ -117,6 +117,7 @@ fn a_node_pulls_for_a_neighbour_only_while_it_is_pulled_from_and_only_a_few_bloc
     for header in &headers {
         node.hear(0, node.flooded(peer(5), header.name()));
         let taken = node.searches.handle_offer::<Ristretto>(
+            at(0),
             &node.table,
             (2, true),
             0,
@@ -150,6 +151,7 @@ fn neighbours_that_take_all_places_for_relays_leave_each_other_one_a_block() {
         assert!(
             searches
                 .handle_offer::<Ristretto>(
+                    at(0),
                     table,
                     (holder, true),
                     0,
@@ -175,7 +177,13 @@ fn a_node_pulls_from_a_neighbour_that_seeks_the_block_too_but_not_from_one_that_
             let (table, header) = (&node.table, header.clone());
             assert!(
                 node.searches
-                    .handle_offer::<Ristretto>(table, (slot, true), hops, (header.name(), header))
+                    .handle_offer::<Ristretto>(
+                        at(0),
+                        table,
+                        (slot, true),
+                        hops,
+                        (header.name(), header)
+                    )
                     .is_ok()
             );
         }
@@ -248,7 +256,7 @@ fn an_offered_header_with_a_false_signature_is_a_forgery() {
     let forged = SignedHeader::parse(&bytes).unwrap();
     assert!(
         node.searches
-            .handle_offer::<Ristretto>(&node.table, (2, true), 0, (forged.name(), forged))
+            .handle_offer::<Ristretto>(at(0), &node.table, (2, true), 0, (forged.name(), forged))
             .is_err()
     );
 }
