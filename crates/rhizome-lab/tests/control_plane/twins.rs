@@ -114,3 +114,17 @@ fn a_host_gets_no_block_for_a_headers_digest() {
         assert!(matches!(net.nodes[node].fetched[..], [(_, Err(_))]));
     }
 }
+
+/// Open: see `journal/bugs/rs7-refused-header-waives-the-leaders-block.md`.
+#[test]
+#[should_panic(expected = "it is ready without the block")]
+fn so_it_does_if_all_others_have_restarted_since() {
+    let mut net = screened(0, 0);
+    net.stop(HIDDEN);
+    confirm(&mut net, 0);
+    net.run(5000);
+    (0..NODES).for_each(|node| net.stop(node));
+    (0..NODES).for_each(|node| start(&mut net, node, 0));
+    assert!(net.run_until(30_000, |net| net.is_ready(HIDDEN)));
+    assert_eq!(net.undelivered(HIDDEN, [1]), 0, "it is ready without the block");
+}
