@@ -8,9 +8,9 @@ use rhizome_codec::{Format, Geometry, Share, make_parity};
 use rhizome_mesh::backend::Signatures;
 use rhizome_mesh::wire::{
     Advert, Advertised, AgedReport, Backlist, Bulletin, BulletinRequest, Bundle, Canvass, Contact,
-    Contacts, EPOCH_PAGE, Feedback, Flood, Frame, Inventory, Lane, Mark, Name, Names, NamesRequest,
-    Phase, PieceHead, Poll, PollAnswer, Post, Query, RankReport, ReportList, ReportRequest,
-    STRIPES, Tallies, Tally, Voucher, Vouchers,
+    Contacts, EPOCH_PAGE, Feedback, Flood, Frame, Inventory, Lane, Mark, Name, NameTopic, Names,
+    NamesRequest, Phase, PieceHead, Poll, PollAnswer, Post, Query, RankReport, ReportList,
+    ReportRequest, STRIPES, SignedName, Tallies, Tally, Voucher, Vouchers,
 };
 use rhizome_mesh::{
     DeliveryTimes, Header, Height, Identity, Manifest, MemberReport, Ristretto, SignedHeader,
@@ -18,6 +18,9 @@ use rhizome_mesh::{
 };
 
 const PROTOCOL: &str = include_str!("../../../docs/protocol.md");
+const TOPIC: NameTopic = NameTopic { office: [6; 16], height: Height(7) };
+const SIGNED_NAME: SignedName =
+    SignedName { seat: 3, hash: rhizome_mesh::BlockHash([4; 32]), signature: [5; 64] };
 
 fn producer() -> Identity {
     Identity::from_secret([1; 32])
@@ -275,6 +278,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
                 max_age: Duration::from_nanos(5),
                 is_for_denial: true,
                 wants_clock: false,
+                has_nearer_pins: false,
                 room: 4,
             }),
         ),
@@ -387,6 +391,10 @@ fn optional_vectors() -> Vec<(&'static str, Vec<u8>)> {
         ("reports", Frame::Reports(vec![AgedReport { age_ms: 40, report: member_report() }])),
         ("address-test", Frame::AddressTest(7)),
         ("address-proof", Frame::AddressProof(7)),
+        ("signed-name-request", Frame::SignedNameRequest(TOPIC)),
+        ("signed-name", Frame::SignedName(TOPIC, SIGNED_NAME)),
+        ("names-wanted", Frame::NamesWanted(TOPIC, 5)),
+        ("signed-names", Frame::SignedNames(TOPIC, vec![SIGNED_NAME])),
         (
             "contacts",
             Frame::Contacts(Contacts {

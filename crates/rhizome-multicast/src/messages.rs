@@ -726,6 +726,7 @@ mod tests {
             hops: 0,
             max_age: Duration::ZERO,
             wants_clock: false,
+            has_nearer_pins: false,
             is_for_denial: false,
             room: 16,
         });

@@ -239,6 +239,7 @@ impl Neighbours {
                 frame,
                 Frame::Feedback(_)
                     | Frame::Challenge(_)
+                    | Frame::NamesWanted(..)
                     | Frame::Adverts(_)
                     | Frame::Inventory(_)
                     | Frame::Backlist(_)
@@ -392,16 +393,22 @@ impl Neighbours {
             Frame::RollCall
             | Frame::EpochRequest { .. }
             | Frame::NamesRequest(_)
+            | Frame::SignedNameRequest(_)
+            | Frame::NamesWanted(..)
             | Frame::Canvass(_) => rations.questions.take(now),
-            Frame::Post(_) | Frame::EpochPage { .. } | Frame::Names(_) | Frame::Tallies(_) => {
-                rations.answers.take(now)
-            }
+            Frame::Post(_)
+            | Frame::EpochPage { .. }
+            | Frame::Names(_)
+            | Frame::SignedName(..)
+            | Frame::Tallies(_) => rations.answers.take(now),
             // The module `messages` rations these.
             Frame::Message(_) | Frame::Forward(_) => true,
             // The module `bulletins` rations the checks and the answers.
             Frame::Bulletins(_) | Frame::BulletinRequest(_) => true,
             // The module `grapevine` rations the checks.
             Frame::Vouchers(_) => true,
+            // So does the module `attestations`, which reads only what it has asked for.
+            Frame::SignedNames(..) => true,
             // The mesh's `view` rations requests, reads only what it has asked for, and takes no test of an address by link.
             Frame::ReportRequest(_)
             | Frame::ReportList(_)

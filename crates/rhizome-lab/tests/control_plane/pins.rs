@@ -86,12 +86,35 @@ fn assert_goes_on(up: &[usize], down: &[usize]) {
     assert_eq!(net.request(FOLLOWER, 1), "404", "with {up:?} and without {down:?}");
 }
 
-/// Open: see `journal/bugs/co4-one-lying-pin-denies-a-block.md`.
 #[test]
-#[should_panic(expected = "it is misled")]
 fn one_lying_follower_of_five_has_no_block_denied_while_all_are_cut_off_together() {
     let pins = [8, 9, 10, 11, 12];
     assert_is_not_misled(behind(&pins), &pins);
+}
+
+#[test]
+fn a_follower_needs_no_word_of_the_many_that_depend_on_it() {
+    let mut net = Net::new(FOLLOWER + 1, roster(members(MEMBERS, 1), TURNS));
+    link(&mut net, 0, MEMBERS);
+    (MEMBERS..FOLLOWER).for_each(|node| link(&mut net, node, FOLLOWER));
+    net.start_all();
+    assert_eq!([FOLLOWER, FOLLOWER - 1].map(|node| net.request(node, 1)), ["404"; 2]);
+}
+
+/// Open: see `journal/bugs/co4-one-lying-pin-denies-a-block.md`.
+#[test]
+#[should_panic(expected = "it is misled")]
+fn one_lying_follower_of_four_has_no_block_denied_although_none_of_them_pins_a_member() {
+    let (mut net, pins) =
+        (Net::new(FOLLOWER + 1, roster(members(MEMBERS, 1), TURNS)), [9, 10, 11, 12]);
+    link(&mut net, 0, MEMBERS);
+    for pin in pins {
+        link(&mut net, MEMBERS, pin);
+        link(&mut net, pin, FOLLOWER);
+    }
+    net.start_all();
+    assert_eq!(net.request(FOLLOWER, 1), "404");
+    assert_is_not_misled(net, &pins);
 }
 
 #[test]

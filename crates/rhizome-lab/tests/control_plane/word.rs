@@ -396,26 +396,98 @@ fn a_witness_that_is_deleted_with_its_stake_goes_on_as_an_open_follower() {
     assert_eq!((net.request(5, 5), net.mesh(5).epoch().is_none()), ("404", true));
 }
 
+/// Node 0 is the only public member, and produces. It and some others lose their disks while the other holders are down.
+#[test]
+fn lost_disks_of_under_a_third_of_the_listed_witnesses_deny_no_block() {
+    for (count, listed, holders, lost) in [(10, 0, 7, &[0, 1, 2][..]), (6, 4, 4, &[0, 3])] {
+        let mut entries = members(count, 1);
+        entries[1..].iter_mut().for_each(hide);
+        // Node 3 is no listed witness.
+        let witnesses = [1, 2, 4].map(|node| entries[node].key);
+        entries[0].witnesses = Vec::from_iter(witnesses.into_iter().take(listed));
+        let mut net = Net::new(count, given(entries, Finality::Witnesses));
+        (1..count).for_each(|node| link(&mut net, 0, node));
+        let mut net = begun(net);
+        assert_eq!(net.request(count - 1, 4), "404");
+        cut_off(&mut net, &Vec::from_iter(holders..count));
+        extend(&mut net, 4..=4);
+        (0..holders).for_each(|node| net.stop(node));
+        cut_off(&mut net, &[]);
+        lose_disks(&mut net, lost);
+        net.tell(0..count, 4);
+        net.run(20_000);
+        assert_ne!(net.request(count - 1, 4), "404", "of {count}");
+    }
+}
+
+#[test]
+fn a_hidden_successor_finds_its_term_after_a_lost_disk() {
+    let mut entries = members(5, 2);
+    entries.iter_mut().for_each(hide);
+    (entries[0].last_height, entries[1].first_height) = (Some(50), Some(51));
+    let mut net = Net::new(5, roster(entries, TURNS).with_positions(Positions::Trusted));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 16);
+    (0..2).for_each(|one| (one + 1..5).for_each(|other| link(&mut net, one, other)));
+    net.start_all();
+    for height in 1..=120 {
+        net.produce(height);
+        net.run(if height == 50 { 5000 } else { 200 });
+    }
+    lose_disks(&mut net, &[1]);
+    net.run(10_000);
+    assert!(net.run_until(30_000, |net| (0..5).all(|node| net.is_ready(node))));
+    net.produce(121);
+    net.run(200);
+    assert!(net.confirm(1, 121).is_safe());
+}
+
 #[test]
 fn an_open_follower_gets_the_confirmed_block_after_a_losers_header() {
-    let (loser, follower) = (1, 5);
-    let roster = roster(members(5, 2), Schedule::Any).with_positions(Positions::Given);
-    let mut net = Net::new(6, roster);
-    follow_openly(&mut net, follower, &[loser, 2, 3]);
-    let mut net = begun(net);
-    net.tell(0..6, 4);
-    cut_off(&mut net, &[loser, follower]);
-    net.nodes[loser].filter = Some(Box::new(|frame| !matches!(frame, Frame::Piece(..))));
-    net.vouch(loser, 0);
-    assert_eq!(net.publish(loser, 4, bytes(4, 1000, 1)), Ok(()));
-    net.run(500);
-    net.stop(loser);
-    assert!(net.mesh(follower).header(Height(4)).is_some());
-    assert_eq!(net.publish(0, 4, bytes(4, 1000, 0)), Ok(()));
-    net.run(200);
-    let winner = net.confirm(0, 4).name();
-    net.run(6000);
-    cut_off(&mut net, &[]);
-    assert!(net.run_until(40_000, |net| net.is_ready(follower)));
-    assert!(net.nodes[follower].disk.archive.contains_key(&winner));
+    for passes_names in [true, false] {
+        let (loser, follower) = (1, 5);
+        let roster = roster(members(5, 2), Schedule::Any).with_positions(Positions::Given);
+        let mut net = Net::new(6, roster);
+        follow_openly(&mut net, follower, &[loser, 2, 3]);
+        let mut net = begun(net);
+        net.nodes[follower].filter =
+            Some(Box::new(move |frame| passes_names || !matches!(frame, Frame::NamesWanted(..))));
+        net.tell(0..6, 4);
+        cut_off(&mut net, &[loser, follower]);
+        net.nodes[loser].filter = Some(Box::new(|frame| !matches!(frame, Frame::Piece(..))));
+        net.vouch(loser, 0);
+        assert_eq!(net.publish(loser, 4, bytes(4, 1000, 1)), Ok(()));
+        net.run(500);
+        net.stop(loser);
+        assert!(net.mesh(follower).header(Height(4)).is_some());
+        assert_eq!(net.publish(0, 4, bytes(4, 1000, 0)), Ok(()));
+        net.run(200);
+        let winner = net.confirm(0, 4).name();
+        net.run(6000);
+        cut_off(&mut net, &[]);
+        assert!(net.run_until(40_000, |net| net.is_ready(follower)));
+        // Only the witnesses' names let the block take the first header's place.
+        let is_rival = net.nodes[follower].disk.archive.contains_key(&winner);
+        assert_eq!(
+            (net.mesh(follower).has_stored(winner), is_rival),
+            (passes_names, !passes_names)
+        );
+    }
+}
+
+#[test]
+fn a_cancelled_block_keeps_no_open_follower_unready() {
+    for finality in [Finality::Witnesses, Finality::Host] {
+        for cancelling in [0..SUBJECT, SUBJECT..SUBJECT + 1] {
+            let mut net = begun(layout(Kind::OpenFollower, finality));
+            cut_off(&mut net, &[SUBJECT]);
+            extend(&mut net, 4..=4);
+            net.run(6000);
+            let (now, name) = (net.now, net.mesh(0).header(Height(4)).expect("a block").name());
+            cancelling.clone().for_each(|node| net.mesh(node).cancel(now, name));
+            cut_off(&mut net, &[]);
+            assert!(net.run_until(40_000, |net| net.is_ready(SUBJECT)), "{cancelling:?}");
+            assert!(!net.run_until(10_000, |net| !net.is_ready(SUBJECT)), "{cancelling:?}");
+            assert_eq!(net.undelivered(SUBJECT, [4]), usize::from(cancelling.contains(&SUBJECT)));
+        }
+    }
 }

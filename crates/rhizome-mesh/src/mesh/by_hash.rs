@@ -221,11 +221,7 @@ impl<B: Backend> Mesh<B> {
             self.heir.poll_sought(now, (table, gate, &stuck), |name| self.searches.is_own(name)),
         );
         sought.extend(self.inherited_to_deliver());
-        if self.config.is_open_follower() {
-            let heights = (&stuck[..], &self.polls.awaited(now, &stuck, false)[..]);
-            let known = (&Holdings { table: &self.table, gate: &self.gate }, &self.disputes);
-            sought.extend(self.contenders.poll_sought(now, heights, known, &self.searches));
-        }
+        sought.extend(self.poll_contenders(now, &stuck));
         sought.extend(self.table.poll_unstored_rivals(now));
         for name in sought {
             self.searches.begin_unasked(now, name, self.multicast.transfers());

@@ -98,6 +98,8 @@ impl<B: Backend> Mesh<B> {
                 self.handle_attestation_request(now, from, request)
             }
             Frame::Attestation(root, signed) => self.handle_attestation(now, peer, root, signed),
+            Frame::SignedNameRequest(topic) => self.handle_name_request(now, from, topic),
+            Frame::SignedName(topic, name) => self.handle_signed_name(now, peer, (topic, name)),
             Frame::RollCall => self.multicast.answer(now, from, &Frame::Post(self.epochs.post())),
             Frame::Post(post) => self.epochs.handle_post(now, key, post),
             Frame::EpochRequest { epoch, page } => {
@@ -210,6 +212,8 @@ impl<B: Backend> Mesh<B> {
                 }
             }
             Frame::Attestations(attestations) => self.handle_attestations(now, from, attestations),
+            Frame::NamesWanted(topic, seats) => self.handle_names_wanted(now, from, (topic, seats)),
+            Frame::SignedNames(topic, names) => self.handle_signed_names(now, from, (topic, names)),
             Frame::BulletinRequest(request) => {
                 let (roster, links) = (&self.config.roster, &mut self.multicast.links());
                 self.bulletins.handle_request(now, from, &request, roster, links);
@@ -236,6 +240,8 @@ impl<B: Backend> Mesh<B> {
             | Frame::PollAnswer(_)
             | Frame::AttestationRequest(_)
             | Frame::Attestation(..)
+            | Frame::SignedNameRequest(_)
+            | Frame::SignedName(..)
             | Frame::RollCall
             | Frame::Post(_)
             | Frame::EpochRequest { .. }

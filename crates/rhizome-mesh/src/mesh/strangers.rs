@@ -5,12 +5,14 @@ use rhizome_multicast::backend::Backend;
 use rhizome_multicast::messages::ReplyPath;
 use rhizome_multicast::slot::Sender;
 use rhizome_overlay::Standing;
+use rhizome_wire::names::{BlockName, Height};
 use rhizome_wire::wire::{
-    Attestation, AttestationRequest, Attestations, Digest, Frame, MAX_SPAN_BYTES, Poll, PollAnswer,
-    Token, fitting_spans,
+    Attestation, AttestationRequest, Attestations, Digest, Frame, MAX_SPAN_BYTES, NameTopic, Poll,
+    PollAnswer, SignedName, Token, fitting_spans,
 };
 
 use super::Mesh;
+use crate::answers;
 use crate::table::Proof;
 use crate::word::attestations::{Attesters, Relay};
 use crate::word::polls::Holdings;
@@ -23,12 +25,19 @@ pub(super) struct Strangers {
     attesters: Option<((Digest, usize), Attesters)>,
     /// As a witness. Each member with guests asks for one signature a second.
     signatures: Budget,
+    /// The same for names, which must not use up the attestations' share.
+    name_signatures: Budget,
 }
 
 impl Strangers {
     pub fn new(relay: Option<Relay>) -> Strangers {
         let signatures = Budget::per_second(1000, 200);
-        Strangers { relay: relay.map(Box::new), attesters: None, signatures }
+        Strangers {
+            relay: relay.map(Box::new),
+            attesters: None,
+            signatures,
+            name_signatures: Budget::per_second(1000, 200),
+        }
     }
 
     pub fn handle_roster(&mut self) {
@@ -56,6 +65,9 @@ impl<B: Backend> Mesh<B> {
             for (peer, challenge) in relay.poll_challenges(now, me, self.multicast.neighbours()) {
                 self.multicast.links().send_along(peer, &challenge);
             }
+            for (peer, wish) in relay.poll_names_wanted(now, self.multicast.neighbours()) {
+                self.multicast.links().send(peer, &wish);
+            }
             let floor = self.table.floor();
             let proven = relay.poll_proven().into_iter().filter(|skip| *skip.end() > floor);
             self.table.record_proofs(proven.map(Proof::of_skip).collect());
@@ -69,6 +81,14 @@ impl<B: Backend> Mesh<B> {
                     self.multicast.ask(now, witness, &Frame::AttestationRequest(request));
                 } else if let Some(own) = self.attest(now, me, request) {
                     let _ = relay.handle_answer::<B>(now, &key, request.root, own);
+                }
+            }
+            for (key, topic) in relay.poll_name_requests(now) {
+                let Some(witness) = self.roster().find(&key) else { continue };
+                if witness != me {
+                    self.multicast.ask(now, witness, &Frame::SignedNameRequest(topic));
+                } else if let Some(own) = self.sign_name(now, topic) {
+                    let _ = relay.handle_signed_name::<B>(now, &key, (topic, own));
                 }
             }
         }
@@ -91,7 +111,15 @@ impl<B: Backend> Mesh<B> {
         }
     }
 
-    /// This node's signed answer, if it is one of those that the request names, and has a vote.
+    /// This node's seat, if it is one of those that an office names, and has a vote.
+    fn seat_in(&mut self, office: Digest) -> Option<u8> {
+        let has_vote = self.polls.has_vote(&self.epochs.post()) || self.polls.is_of_sample();
+        let (may_sign, me) = (has_vote && self.roster().can_attest(), self.config.identity.key());
+        let attesters = self.attesters();
+        attesters.seat_of(&me).filter(|_| may_sign && attesters.office == office)
+    }
+
+    /// This node's signed answer, if it has a seat.
     fn attest(
         &mut self,
         now: Time,
@@ -99,22 +127,17 @@ impl<B: Backend> Mesh<B> {
         request: AttestationRequest,
     ) -> Option<Attestation> {
         let AttestationRequest { office, root, room } = request;
-        let (post, me) = (self.epochs.post(), self.config.identity.key());
-        let has_vote = self.polls.has_vote(&post) || self.polls.is_of_sample();
-        let attesters = self.attesters();
-        let seat = attesters.seat_of(&me).filter(|_| has_vote && attesters.office == office)?;
-        if !self.roster().can_attest() || !self.strangers.signatures.take(now) {
-            return None;
-        }
+        let seat = self.seat_in(office).filter(|_| self.strangers.signatures.take(now))?;
         let poll = Poll {
             stamp: 0,
             hops: 0,
             max_age: Default::default(),
             is_for_denial: false,
             wants_clock: false,
+            has_nearer_pins: false,
             room: room.min(MAX_SPAN_BYTES),
         };
-        let own = (post, self.epochs.is_granted(), self.epochs.closed());
+        let own = (self.epochs.post(), self.epochs.is_granted(), self.epochs.closed());
         let PollAnswer { is_settled, is_cut, has_leap, needs, floor, held, used, .. } =
             self.polls.handle_poll(now, (from, poll), own, &self.table);
         let (proven, signature) = (Vec::new(), [0; 64]);
@@ -165,5 +188,79 @@ impl<B: Backend> Mesh<B> {
         for attested in news {
             self.polls.handle_attestation(now, attested, &own);
         }
+    }
+
+    pub(super) fn handle_name_request(
+        &mut self,
+        now: Time,
+        from: (PeerId, ReplyPath),
+        topic: NameTopic,
+    ) {
+        if self.roster().standing(from.0) == Standing::Public
+            && let Some(name) = self.sign_name(now, topic)
+        {
+            self.multicast.answer(now, from, &Frame::SignedName(topic, name));
+        }
+    }
+
+    fn sign_name(&mut self, now: Time, topic: NameTopic) -> Option<SignedName> {
+        let hash = answers::held_at(topic.height, self.epochs.limits(), &self.table)?;
+        let seat =
+            self.seat_in(topic.office).filter(|_| self.strangers.name_signatures.take(now))?;
+        let scope = (&self.roster().network_id(), topic);
+        Some(SignedName::sign::<B>(&self.config.identity, scope, (seat, hash)))
+    }
+
+    pub(super) fn handle_signed_name(
+        &mut self,
+        now: Time,
+        from: PeerId,
+        said: (NameTopic, SignedName),
+    ) {
+        let key = self.roster().member(from).key;
+        if let Some(relay) = &mut self.strangers.relay
+            && relay.handle_signed_name::<B>(now, &key, said).is_err()
+        {
+            self.multicast.cut_off_forger(now, from);
+        }
+    }
+
+    pub(super) fn handle_names_wanted(&mut self, now: Time, from: Sender, wish: (NameTopic, u64)) {
+        let Some(relay) = &mut self.strangers.relay else { return };
+        let mut links = self.multicast.links();
+        for frame in relay.handle_names_wanted(now, from.slot, wish) {
+            if links.allow_reply(now, from.slot) {
+                links.send(from.id, &frame);
+            }
+        }
+    }
+
+    pub(super) fn handle_signed_names(
+        &mut self,
+        now: Time,
+        from: Sender,
+        said: (NameTopic, Vec<SignedName>),
+    ) {
+        if let Some(relay) = &mut self.strangers.relay
+            && relay.handle_signed_names::<B>(now, from.slot, said).is_err()
+        {
+            self.multicast.cut_off_forger(now, from.id);
+        }
+    }
+
+    /// At an open follower: the blocks to search for at those `stuck` heights that keep the attestations from agreeing.
+    pub(super) fn poll_contenders(&mut self, now: Time, stuck: &[Height]) -> Vec<BlockName> {
+        let Mesh { strangers, contenders, polls, table, gate, .. } = self;
+        let Some(relay) = strangers.relay.as_mut().filter(|_| self.config.is_open_follower())
+        else {
+            return Vec::new();
+        };
+        contenders.handle_upkeep(now, stuck, &self.searches);
+        let awaited = polls.awaited(now, stuck, false);
+        let seek = |height| {
+            let named = (height, relay.want_names(now, height));
+            contenders.poll_sought(now, named, (table, gate, &self.disputes), polls)
+        };
+        awaited.into_iter().filter_map(seek).collect()
     }
 }

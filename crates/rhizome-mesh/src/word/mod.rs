@@ -57,7 +57,7 @@ pub(crate) enum Basis {
     /// A sample of the members, since finality is the host's.
     Sample,
     /// The node sends nothing except on its links, so its pins poll for it. Half of them must agree. If they are
-    /// of its own standing they may depend on it in turn, so one must do.
+    /// of its own standing they may depend on it in turn, so one must do, or half of those that do not.
     Pins { are_peers: bool },
 }
 

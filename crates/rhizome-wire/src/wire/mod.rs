@@ -17,6 +17,7 @@ mod piece;
 mod poll;
 mod reports;
 mod search;
+mod signed_names;
 mod spans;
 mod vouchers;
 
@@ -46,6 +47,7 @@ pub use poll::{Poll, PollAnswer};
 pub use reports::{AgedReport, KeyPrefix, Lane, ReportList, ReportRequest};
 pub use rhizome_link::max_payload_len as max_frame_len;
 pub use search::{Flood, Query};
+pub use signed_names::{NameTopic, SignedName};
 pub use spans::{MAX_SPAN_BYTES, fitting as fitting_spans};
 pub use vouchers::{Voucher, Vouchers};
 
@@ -91,6 +93,10 @@ const REPORT_LIST: u8 = 0x44;
 const REPORTS: u8 = 0x45;
 const ADDRESS_TEST: u8 = 0x46;
 const CONTACTS: u8 = 0x4c;
+const SIGNED_NAME_REQUEST: u8 = 0x4d;
+const SIGNED_NAME: u8 = 0x4e;
+const NAMES_WANTED: u8 = 0x4f;
+const SIGNED_NAMES: u8 = 0x50;
 /// All kinds from this one on are a piece with a short head.
 const SHORT_PIECE: u8 = 0x80;
 /// The kinds that later releases may send without asking. Any other needs a version or a feature.
@@ -232,6 +238,14 @@ pub enum Frame<'a> {
     Challenge(Challenge),
     /// Witnesses' attestations, for an open follower.
     Attestations(Attestations),
+    /// Asks a witness to sign the name of its block at a height.
+    SignedNameRequest(NameTopic),
+    /// The block that the sender holds there.
+    SignedName(NameTopic, SignedName),
+    /// An open follower wants such names. It has those of the seats whose bits are set.
+    NamesWanted(NameTopic, u64),
+    /// Witnesses' names, for an open follower.
+    SignedNames(NameTopic, Vec<SignedName>),
     /// Asks for news of the members' reports, or for some of them.
     ReportRequest(ReportRequest),
     /// Which members' reports the sender has.
@@ -333,6 +347,16 @@ impl<'a> Frame<'a> {
             ATTESTATION => Frame::Attestation(take(rest)?, Attestation::parse(rest)?),
             CHALLENGE => Frame::Challenge(Challenge::parse(rest)?),
             ATTESTATIONS => Frame::Attestations(Attestations::parse(rest)?),
+            SIGNED_NAME_REQUEST => {
+                let topic = NameTopic::parse(rest)?;
+                take::<{ SignedName::LEN }>(rest)?;
+                Frame::SignedNameRequest(topic)
+            }
+            SIGNED_NAME => Frame::SignedName(NameTopic::parse(rest)?, SignedName::parse(rest)?),
+            NAMES_WANTED => Frame::NamesWanted(NameTopic::parse(rest)?, rest.try_get_u64()?),
+            SIGNED_NAMES => {
+                Frame::SignedNames(NameTopic::parse(rest)?, SignedName::parse_all(rest)?)
+            }
             REPORT_REQUEST => Frame::ReportRequest(ReportRequest::parse(rest)?),
             REPORT_LIST => Frame::ReportList(ReportList::parse(rest)?),
             REPORTS => Frame::Reports(AgedReport::parse_all(rest)?),
@@ -458,6 +482,26 @@ impl<'a> Frame<'a> {
                 out.put_u8(ATTESTATIONS);
                 attestations.write(out);
             }
+            Frame::SignedNameRequest(topic) => {
+                out.put_u8(SIGNED_NAME_REQUEST);
+                topic.write(out);
+                out.put_bytes(0, SignedName::LEN);
+            }
+            Frame::SignedName(topic, name) => {
+                out.put_u8(SIGNED_NAME);
+                topic.write(out);
+                name.write(out);
+            }
+            Frame::NamesWanted(topic, seats) => {
+                out.put_u8(NAMES_WANTED);
+                topic.write(out);
+                out.put_u64(*seats);
+            }
+            Frame::SignedNames(topic, names) => {
+                out.put_u8(SIGNED_NAMES);
+                topic.write(out);
+                names.iter().for_each(|name| name.write(out));
+            }
             Frame::ReportRequest(request) => {
                 out.put_u8(REPORT_REQUEST);
                 request.write(out);
@@ -561,6 +605,7 @@ impl<'a> Frame<'a> {
             self,
             Frame::Poll(_)
                 | Frame::AttestationRequest(_)
+                | Frame::SignedNameRequest(_)
                 | Frame::RollCall
                 | Frame::EpochRequest { .. }
                 | Frame::NamesRequest(_)
@@ -575,6 +620,7 @@ impl<'a> Frame<'a> {
             self,
             Frame::PollAnswer(_)
                 | Frame::Attestation(..)
+                | Frame::SignedName(..)
                 | Frame::Post(_)
                 | Frame::EpochPage { .. }
                 | Frame::Names(_)

@@ -28,6 +28,8 @@ pub struct Poll {
     pub is_for_denial: bool,
     /// The sender wants the receiver's [clock](PollAnswer::clock).
     pub wants_clock: bool,
+    /// The sender has pins that are nearer to the public members, so it does not depend on pins of its own standing.
+    pub has_nearer_pins: bool,
     /// The bytes that the answer may spend on spans. The poll is padded, so that it is no shorter than an
     /// answer with no age.
     pub room: usize,
@@ -73,16 +75,28 @@ impl Poll {
         let (stamp, hops) = (rest.try_get_u64()?, rest.try_get_u8()?);
         let max_age = Duration::from_nanos(take_varint(rest)?);
         let flags = rest.try_get_u8()?;
-        let [is_for_denial, wants_clock] = [1, 2].map(|bit| flags & bit != 0);
+        let [is_for_denial, wants_clock, has_nearer_pins] = [1, 2, 4].map(|bit| flags & bit != 0);
         let room = std::mem::take(rest).len().checked_sub(answer_extra(wants_clock));
-        Ok(Poll { stamp, hops, max_age, is_for_denial, wants_clock, room: room.ok_or(Malformed)? })
+        Ok(Poll {
+            stamp,
+            hops,
+            max_age,
+            is_for_denial,
+            wants_clock,
+            has_nearer_pins,
+            room: room.ok_or(Malformed)?,
+        })
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.put_u64(self.stamp);
         out.put_u8(self.hops);
         put_varint(out, self.max_age.as_nanos() as u64);
-        out.put_u8(u8::from(self.is_for_denial) | u8::from(self.wants_clock) << 1);
+        out.put_u8(
+            u8::from(self.is_for_denial)
+                | u8::from(self.wants_clock) << 1
+                | u8::from(self.has_nearer_pins) << 2,
+        );
         out.put_bytes(0, answer_extra(self.wants_clock) + self.room);
     }
 }

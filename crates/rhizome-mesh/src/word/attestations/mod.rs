@@ -11,6 +11,7 @@
 //! - A node passes on only what it has verified, so a false signature convicts the neighbour that sent it.
 //! - What the witnesses are asked does not depend on the number of strangers.
 
+mod names;
 mod round;
 mod tokens;
 
@@ -30,6 +31,7 @@ use rhizome_wire::wire::{
     Attestation, AttestationRequest, Attestations, Challenge, Digest, Frame, MAX_STEPS, Token,
 };
 
+use self::names::Names;
 use self::round::{Round, Sent};
 use self::tokens::Tree;
 
@@ -99,6 +101,7 @@ pub(crate) struct Relay {
     attesters: Attesters,
     peers: Slots<Peer>,
     round: Option<Round>,
+    names: Names,
     /// At a member: when the witnesses were last asked, and the room that each seat's answer needs.
     asked_at: Time,
     rooms: BTreeMap<u8, usize>,
@@ -121,6 +124,7 @@ impl Relay {
             attesters: Attesters::default(),
             peers: Slots::default(),
             round: None,
+            names: Names::default(),
             asked_at: Time::ZERO,
             rooms: BTreeMap::new(),
             trees: VecDeque::new(),
@@ -134,6 +138,7 @@ impl Relay {
     pub fn set_attesters(&mut self, attesters: &Attesters) {
         if self.attesters.office != attesters.office {
             (self.attesters, self.round, self.rooms) = (attesters.clone(), None, BTreeMap::new());
+            self.names = Names::default();
         } else if self.attesters.voters != attesters.voters {
             self.attesters.voters = attesters.voters.clone();
         }

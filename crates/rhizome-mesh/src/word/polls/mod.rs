@@ -21,14 +21,14 @@ mod read;
 mod rosters;
 mod sample;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rhizome_link::{PeerId, Time};
 use rhizome_multicast::Around;
 use rhizome_multicast::slot::Slot;
 use rhizome_multicast::time::{FROZEN_AFTER, STALE_AFTER};
-use rhizome_overlay::{Finality, PublicKey, Signatures, Votes};
+use rhizome_overlay::{Finality, PublicKey, Signatures, Votes, WitnessSet};
 use rhizome_wire::names::{BlockName, Height};
 use rhizome_wire::spans::Spans;
 use rhizome_wire::wire::{
@@ -75,6 +75,8 @@ pub(crate) struct Polls {
     witnesses: Read,
     /// The witnesses before those, or their vouchers. Their word is good until it is stale, so a handover makes no node unready.
     former: Option<Read>,
+    /// The pins that have been heard, and whether each depends on pins like this node, as its last poll has said.
+    dependence: BTreeMap<PublicKey, bool>,
     /// If the witnesses are drawn.
     grapevine: Option<Grapevine>,
     /// What the panels were chosen by: the epoch, whether this node is in office, and the run of terms.
@@ -107,6 +109,7 @@ impl Polls {
             range,
             witnesses: Read::new(now, Panel::of_pins(config, around)),
             former: None,
+            dependence: BTreeMap::new(),
             grapevine: None,
             chosen_by: Default::default(),
             offset,
@@ -129,6 +132,7 @@ impl Polls {
     ) {
         let height = own.panel_height();
         self.review_range(own.table);
+        self.dependence.retain(|key, _| config.pins.iter().any(|pin| pin.key == *key));
         self.chosen_by = chosen_by(config, office, height);
         let panel = Panel::of(config, around, (office, &self.asker.sample), height);
         let drawn = panel.is_drawn(config, height).then_some(&panel);
@@ -167,7 +171,8 @@ impl Polls {
         self.former = self.former.take().into_iter().chain(ended).max_by_key(|read| read.ended_at);
     }
 
-    fn seat(&mut self, now: Time, panel: Panel) {
+    fn seat(&mut self, now: Time, mut panel: Panel) {
+        panel.upstream = self.upstream(&panel);
         let old = &self.witnesses.panel;
         if old.basis == panel.basis || old.is_second_hand() && panel.is_second_hand() {
             return self.witnesses.set_panel(panel);
@@ -179,6 +184,23 @@ impl Polls {
         }
         let old = std::mem::replace(&mut self.witnesses, Read::new(now, panel));
         self.retire(now, Some(old));
+    }
+
+    fn upstream(&self, panel: &Panel) -> WitnessSet {
+        if panel.basis != (Basis::Pins { are_peers: true }) {
+            return WitnessSet::default();
+        }
+        panel.set.filter(|pin| self.dependence.get(pin) == Some(&false))
+    }
+
+    /// Records that a pin has been heard. Only its poll says whether it `depends` on this node.
+    fn record_pin(&mut self, pin: PeerId, depends: Option<bool>) {
+        let panel = &self.witnesses.panel;
+        if let Some(key) = panel.key_of(pin).filter(|_| panel.is_second_hand()) {
+            let known = self.dependence.entry(key).or_default();
+            *known = depends.unwrap_or(*known);
+            self.witnesses.panel.upstream = self.upstream(&self.witnesses.panel);
+        }
     }
 
     /// Marks a request of this time, so that an answer to an earlier process does not fit it.
@@ -239,6 +261,11 @@ impl Polls {
     /// Whether these members, each with its post, are enough for a read. This node may count `with_me`.
     pub fn is_most(&self, who: impl Iterator<Item = (PeerId, Post)>, with_me: bool) -> bool {
         self.is_enough(&self.voters(who), !with_me)
+    }
+
+    /// Whether the members with these keys are.
+    pub fn are_most(&self, votes: Votes<'_>) -> bool {
+        self.is_enough(votes, true)
     }
 
     /// Whether they are enough for the strongest word that this node gives.
@@ -463,11 +490,15 @@ impl Polls {
         if due.is_empty() && self.seeks_anchors(now) {
             due = self.witnesses.poll_rest(now, &self.asker, false);
         }
-        let wants_clock = self.grapevine.is_some();
+        let (wants_clock, has_nearer_pins) =
+            (self.grapevine.is_some(), self.witnesses.panel.has_nearer_pins);
         let poll = |(member, room)| {
             // A pin that waits for this node must not poll in turn, or each would renew the other's wait.
             let hops = if Some(member) == asked_by { 1 } else { hops };
-            (member, Poll { stamp, hops, max_age, is_for_denial, wants_clock, room })
+            (
+                member,
+                Poll { stamp, hops, max_age, is_for_denial, wants_clock, has_nearer_pins, room },
+            )
         };
         due.into_iter().map(poll).collect()
     }
@@ -570,6 +601,7 @@ impl Polls {
         if sent_at > now || matches!(self.witnesses.panel.basis, Basis::Attestations(_)) {
             return;
         }
+        self.record_pin(from, None);
         self.witnesses.handle_answer(now, (from, sent_at), answer, &self.asker, own);
         if let Some(grapevine) = &mut self.grapevine {
             grapevine.votes.handle_answer(now, (from, sent_at), answer, &self.asker, own);
@@ -597,10 +629,12 @@ impl Polls {
     pub fn handle_poll(
         &mut self,
         now: Time,
-        (from, Poll { stamp, hops, max_age, is_for_denial, wants_clock, room }): (PeerId, Poll),
+        (from, poll): (PeerId, Poll),
         (post, is_granted, closed): (Post, bool, &Spans),
         table: &Table,
     ) -> PollAnswer {
+        let Poll { stamp, hops, max_age, is_for_denial, wants_clock, has_nearer_pins, room } = poll;
+        self.record_pin(from, Some(hops > 0 && !has_nearer_pins));
         // The asker's own word would bring it nothing.
         if hops > 1 && self.members().any(|member| member != from) {
             self.poll_in_turn(

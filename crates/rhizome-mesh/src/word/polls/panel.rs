@@ -16,6 +16,9 @@ use crate::word::attestations::Attesters;
 /// Of a list of so many, more store each block than a majority needs to meet.
 const SPARES_ONE: usize = 4;
 
+/// Of fewer pins, one is half.
+const OUTVOTE_ONE: usize = 3;
+
 /// What a node knows of the witnesses.
 #[derive(Clone, Copy)]
 pub(crate) struct Office<'a> {
@@ -45,10 +48,16 @@ pub(super) struct Panel {
     pub me: PublicKey,
     /// At a member that must keep [contacts](super::contacts): all those of whom a sample's word needs most.
     pub everybody: Option<WitnessSet>,
+    /// Some of this node's pins are nearer to the public members than it is.
+    pub has_nearer_pins: bool,
+    /// Among pins of this node's own standing: those that have answered, and do not depend on it.
+    pub upstream: WitnessSet,
     /// This node has a vote itself.
     has_vote: bool,
     /// At the only public member: each other producer with its own witnesses. Their blocks may be at none of the other pins.
     writers: Vec<(PublicKey, WitnessSet)>,
+    /// Without epochs: the sets that confirm blocks, as far as they can spare a witness and this node can ask them.
+    confirmers: Vec<WitnessSet>,
 }
 
 impl Panel {
@@ -61,7 +70,10 @@ impl Panel {
     ) -> Panel {
         let (roster, me) = (&config.roster, around.me);
         let is_root = match roster.public_len() {
-            0 => roster.next_in_office(height.0).any(|producer| producer == me),
+            0 => {
+                roster.next_in_office(height.0).any(|producer| producer == me)
+                    || is_successor(config, me, height)
+            }
             _ => roster.standing(me) == Standing::Public,
         };
         let is_host = roster.finality() == Finality::Host;
@@ -99,8 +111,10 @@ impl Panel {
             let listed = hidden_list(roster, me).filter(|listed| listed.is_subset(&pinned));
             let is_hub = listed.is_none() && roster.public_len() == 1;
             let writers = if is_hub { writers(roster, me, &pinned) } else { Vec::new() };
+            let mut confirmers = confirmers(roster, me, &pinned);
             let set = WitnessSet::of_equals(listed.unwrap_or(pinned));
-            Panel { writers, ..Panel::new(Basis::Lists, set, config) }
+            confirmers.retain(|witnesses| outweigh_faults(witnesses, &|key| set.contains(key)));
+            Panel { writers, confirmers, ..Panel::new(Basis::Lists, set, config) }
         }
     }
 
@@ -134,7 +148,9 @@ impl Panel {
             .map(|standing| {
                 (all.filter(|key| roster.standing_of(key) == standing), standing == own)
             })
-            .find(|(pins, _)| !pins.is_empty())
+            .find(|(pins, _)| !pins.is_empty());
+        let has_nearer_pins = nearest.as_ref().is_some_and(|&(_, are_peers)| !are_peers);
+        let nearest = nearest
             .filter(|(pins, _)| pins.is_half(|pin| members.iter().any(|(_, key)| key == pin)));
         let (set, are_peers) = nearest.unwrap_or((all, false));
         members.retain(|(_, key)| set.contains(key));
@@ -147,8 +163,11 @@ impl Panel {
             members,
             me,
             everybody: None,
+            has_nearer_pins,
+            upstream: WitnessSet::default(),
             has_vote: false,
             writers: Vec::new(),
+            confirmers: Vec::new(),
         }
     }
 
@@ -165,11 +184,14 @@ impl Panel {
             basis,
             has_vote: set.contains(&me),
             everybody: None,
+            has_nearer_pins: false,
+            upstream: WitnessSet::default(),
             set,
             others,
             members,
             me,
             writers: Vec::new(),
+            confirmers: Vec::new(),
         }
     }
 
@@ -198,16 +220,20 @@ impl Panel {
     pub fn is_enough(&self, votes: Votes<'_>, abstains: bool) -> bool {
         let set = &self.set;
         if let Basis::Pins { are_peers } = self.basis {
-            set.weight(votes) > 0 && (are_peers || set.is_half(votes))
+            let upstream = &self.upstream;
+            let outvotes_a_liar = || upstream.len() < OUTVOTE_ONE || upstream.is_half(votes);
+            set.weight(votes) > 0 && (are_peers && outvotes_a_liar() || set.is_half(votes))
         } else {
             set.is_most(self.with_me(votes, abstains))
         }
     }
 
-    /// Whether they are a quorum too, if the basis has quorums. Two quorums share over a third of the weight, and so
-    /// a sound witness. A majority and a quorum share only a sixth.
+    /// Whether they share a sound witness with every quorum too. Two quorums share over a third of the weight. A majority
+    /// and a quorum share only a sixth.
     pub fn is_quorum(&self, votes: Votes<'_>, abstains: bool) -> bool {
-        !self.basis.has_quorums() || self.set.is_quorum(self.with_me(votes, abstains))
+        let votes = self.with_me(votes, abstains);
+        (!self.basis.has_quorums() || self.set.is_quorum(&votes))
+            && self.confirmers.iter().all(|witnesses| outweigh_faults(witnesses, &votes))
     }
 
     /// Whether they and this node could be such a quorum, once all are in office.
@@ -262,6 +288,42 @@ impl Panel {
         let (agreed, needed) = self.others.progress(votes, enough);
         (agreed, needed.max(1))
     }
+}
+
+/// Whether this node produces in a later term and pins every member. After a lost disk, only its own polls can show it
+/// that its term has begun, since the others go by its word.
+fn is_successor(config: &Config, me: PeerId, height: Height) -> bool {
+    let roster = &config.roster;
+    roster.producers().contains(&me)
+        && *roster.member(me).term().end() >= height.0
+        && pinned_members(config).len() == roster.len()
+}
+
+/// Each set of witnesses that confirms a producer's blocks in a roster without epochs, and survives a faulty one.
+fn confirmers(roster: &Roster, me: PeerId, pinned: &BTreeSet<PublicKey>) -> Vec<WitnessSet> {
+    let mut sets = Vec::new();
+    for &id in roster.producers() {
+        let producer = roster.member(id);
+        let witnesses = if !producer.witnesses.is_empty() {
+            producer.witnesses.clone()
+        } else if id == me || roster.public_len() == 0 {
+            // With no public member, each of several producers pins all members.
+            Vec::from_iter(pinned.iter().copied())
+        } else {
+            continue;
+        };
+        let set = WitnessSet::of_equals(witnesses.into_iter().chain([producer.key]));
+        if set.len() >= SPARES_ONE && !sets.contains(&set) {
+            sets.push(set);
+        }
+    }
+    sets
+}
+
+/// Whether these voters share a third of the `witnesses` with every quorum of them, and so a sound one.
+fn outweigh_faults(witnesses: &WitnessSet, votes: Votes<'_>) -> bool {
+    let shared = (witnesses.weight(votes) + witnesses.quorum()).saturating_sub(witnesses.total());
+    shared * 3 >= witnesses.total()
 }
 
 /// This node and the members that it pins.
