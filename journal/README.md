@@ -127,6 +127,7 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Lines that pass keepalives and fail blocks](filters-reordering-and-full-uplinks.md) | current | |
 | [Receipts](receipts.md) | partly superseded | [epochs](epochs.md) |
 | [Epochs](epochs.md) | partly superseded | [what a witness holds](custody.md) |
+| [What a node's word rests on](word.md) | current | |
 | [What a witness holds](custody.md) | current | |
 | [Finality that is the host's](host-finality.md) | current | |
 | [The `genesis` line](genesis-line.md) | current | |

@@ -13,14 +13,14 @@
 **Cost.** A node cannot tell pins that are down from pins that are cut off. So with over half of its nearest pins down, and over half of all, it is not ready and answers 503 in place of 404. It goes on delivering.
 One pin of two may still be down. A follower that pins only followers also needs half of them linked, even those that it serves.
 
-**Still open.** A pin does not say which end serves the other, and a node cannot wait for the word of those that depend on it. So two layouts trust under half of the pins:
+**Second fix.** A pin that never polls this node, or says in its poll that it has nearer pins, does not depend on this node. If three or more pins of the node's own standing are such, half of those must agree, or half of all.
+`one_lying_follower_of_five_*_while_all_are_cut_off_together` now passes, and `a_follower_needs_no_word_of_the_many_that_depend_on_it` shows that no circle waits for itself.
+It costs a follower its "ready" while most of those pins have no word themselves.
 
-- Among pins of the node's own standing, the word of one is enough while half are linked. A liar succeeds if those are cut off together with the node, or before their links time out.
-  `one_lying_follower_of_five_*_while_all_are_cut_off_together` is expected to fail.
+**Still open.** Two layouts trust under half of the pins:
+
+- Among pins of the node's own standing that pin nothing nearer, the word of one is enough while half are linked. `one_lying_follower_of_four_*_although_none_of_them_pins_a_member` is expected to fail.
 - A sole public pin outvotes any number of followers, by reading.
 
-Asking for half of all would deadlock a follower that serves more nodes than serve it. A cure needs pins with a direction, or witnesses that sign their answers. Neither was tried.
-
-**[Second reading for 0.6](../second-reading-0.6.md#the-sixteen-assumptions)** (model-labelled, by reading). It has a cure, and half of it is built. Drawn witnesses sign their newest heights, as [vouchers](../../docs/protocol.md#confirming-blocks).
-Let all witnesses sign them, and let pins pass them on. For a 404, the witnesses must also sign a stamp that the follower drew, or a root over many such stamps. A lying pin can then only withhold, which gives 503.
-The follower must first know the witnesses in office, which today it may take from its pins. Untried.
+Routes in place of the one bit were worked through and not built. If each node needs half of all pins that have a route without it, three such nodes in a triangle wait for each other. If it needs only those with the shortest route, the liar claims a shorter one.
+So a full cure needs the witnesses' signatures, as open followers have them. A pinned follower would then have to know the witnesses in office, and stay unready behind pins of 0.6.0 and in rosters without epochs. That was not tried.
