@@ -8,8 +8,8 @@ use std::{fs, io};
 
 use rhizome_mesh::Roster;
 
+use crate::ConfigError;
 use crate::store::{Directory, Disk, Edition, GivenRoster, SaveError, Store, narrow_roster};
-use crate::{Config, ConfigError};
 
 /// Where a node's roster comes from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -101,14 +101,18 @@ fn parse_given(path: &Path, text: &str) -> Result<Roster, ConfigError> {
 }
 
 /// Has later starts read the roster file as this one has. It must come before the directory is migrated.
-pub(crate) fn keep_reading(config: &Config, disk: &dyn Disk) -> io::Result<()> {
-    narrow_roster::end_narrow(disk, &config.roster)?;
-    let file = config.roster_file.as_ref().filter(|_| narrow_roster::is_of_earlier_release(disk));
+pub(crate) fn keep_reading(
+    roster: &Roster,
+    file: Option<&Path>,
+    disk: &dyn Disk,
+) -> io::Result<()> {
+    narrow_roster::end_narrow(disk, roster)?;
+    let file = file.filter(|_| narrow_roster::is_of_earlier_release(disk));
     let Some(file) = file else { return Ok(()) };
     let bytes = fs::read(file)?;
-    let is_narrowed = |wide: Roster| wide != *config.roster && wide.narrowed() == *config.roster;
+    let is_narrowed = |wide: Roster| wide != *roster && wide.narrowed() == *roster;
     if Roster::from_bytes(&bytes).is_ok_and(is_narrowed) {
-        narrow_roster::keep_narrow(disk, &bytes, &config.roster)?;
+        narrow_roster::keep_narrow(disk, &bytes, roster)?;
     }
     Ok(())
 }
