@@ -118,15 +118,25 @@ impl Store {
         self.abandoned.lock().get(&name.height.0).copied().filter(|mark| mark.name == name)
     }
 
-    pub(super) fn read_abandoned(
-        &self,
-        mark: Mark,
-    ) -> Result<(Header, Bytes, Vec<Bytes>), ReadError> {
+    /// The header in each mark that can be read, with the mark's file.
+    pub(super) fn abandoned_headers(&self) -> impl Iterator<Item = (String, Header)> {
+        let marks = Vec::from_iter(self.abandoned.lock().values().copied());
+        marks.into_iter().filter_map(|mark| Some((mark.file_name(), self.read_mark(mark).ok()?)))
+    }
+
+    fn read_mark(&self, mark: Mark) -> Result<Header, ReadError> {
         let file = self.disk.read(&mark.file_name(), MAX_MARK_BYTES)?;
         let (header, mut size, _) =
             set_aside::parse(mark.name, file.into()).ok_or(ReadError::Damaged)?;
         let size = size.try_get_u64_le().map_err(|_| ReadError::Damaged)? as usize;
-        let header = Header { size, ..header };
+        Ok(Header { size, ..header })
+    }
+
+    pub(super) fn read_abandoned(
+        &self,
+        mark: Mark,
+    ) -> Result<(Header, Bytes, Vec<Bytes>), ReadError> {
+        let header = self.read_mark(mark)?;
         let (bytes, manifests) = blocks::read_either(&*self.disk, &header)?;
         Ok((header, bytes, manifests))
     }

@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use rhizome_mesh::{Conflict, EVIDENCE_PER_PRODUCER, PublicKey, Ristretto, SignedHeader};
+use tracing::warn;
 
 use super::lookup::{Lookup, unreadable};
-use super::{EVIDENCE, NEW, Store};
+use super::{EVIDENCE, NEW, Store, later_formats};
 
 const MAX_FILE_BYTES: usize = 2048;
 
@@ -68,7 +69,12 @@ impl Store {
         let mut result = Ok(());
         for name in files.into_keys().filter(|name| !name.ends_with(NEW)) {
             let path = format!("{EVIDENCE}/{name}");
-            match Lookup::from(self.disk.read(&path, MAX_FILE_BYTES)).parse(|text| parse(&text)) {
+            let text = Lookup::from(self.disk.read(&path, MAX_FILE_BYTES));
+            if matches!(&text, Lookup::Found(text) if is_of_later_format(&name, text)) {
+                warn!("only a later release can read the file `{path}`, which stays for it");
+                continue;
+            }
+            match text.parse(|text| parse(&text)) {
                 // Releases up to 0.3.0 also kept two headers for one block, after an honest restart.
                 Lookup::Found([first, second]) => self.commit(|staged| {
                     let case = Conflict::of(&first, &second);
@@ -110,9 +116,20 @@ fn file_name(culprit: PublicKey, case: &Conflict) -> String {
     format!("{}-{}", hex::encode(culprit), case.height())
 }
 
+fn lines(text: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    text.split(|&byte| byte == b'\n').filter_map(|line| hex::decode(line).ok())
+}
+
+/// No pruning removes a case's file, so such a one must not keep the node from going back.
+fn is_of_later_format(name: &str, text: &[u8]) -> bool {
+    let height = name.rsplit('-').next().and_then(|height| height.parse().ok());
+    height.is_some_and(|height| {
+        lines(text).any(|header| later_formats::unknown(height, &header).is_some())
+    })
+}
+
 /// The signatures stand in for a checksum.
 fn parse(text: &[u8]) -> Option<[SignedHeader; 2]> {
-    let header = |line| SignedHeader::parse_any(&hex::decode(line).ok()?).ok();
-    let headers = text.split(|&byte| byte == b'\n').filter_map(header);
+    let headers = lines(text).filter_map(|header| SignedHeader::parse_any(&header).ok());
     Vec::from_iter(headers.filter(SignedHeader::is_signed::<Ristretto>)).try_into().ok()
 }

@@ -3,6 +3,7 @@
 
 mod conflicts;
 mod documents;
+mod signatures;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +15,8 @@ use rhizome_mesh::{
 use tracing::error;
 
 use self::documents::Documents;
+pub use self::signatures::Accounts;
+use self::signatures::Peaks;
 use super::record::{Fact, Header, Record, Segment, Start};
 use crate::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 
@@ -87,9 +90,10 @@ pub struct Ledger {
     retired_before: u64,
     /// The gaps that reach above the floor, by their ends. Release 0.2.0 reported gaps before it pruned.
     early_gaps: BTreeMap<(u64, u64), u64>,
-    /// The record of each producer's highest delivery, which stays in force when its block is pruned.
-    highest: BTreeMap<PublicKey, u64>,
-    /// The height and the record of the lowest delivery. It stays in force too, to refute a higher `first_height`.
+    highest: BTreeMap<PublicKey, Peaks>,
+    /// How many records those have in all.
+    peaks: usize,
+    /// The height and the record of the lowest delivery. It stays in force when its block is pruned, to refute a higher `first_height`.
     lowest: Option<(u64, u64)>,
     /// The same for the highest [`Fact::Signed`]. A block that was fetched does not show who signed it on which disk.
     highest_signed: Option<(u64, u64)>,
@@ -126,6 +130,7 @@ impl Ledger {
             conflicts: Conflicts::default(),
             documents: Documents::default(),
             highest: BTreeMap::new(),
+            peaks: 0,
             lowest: None,
             highest_signed: None,
             start: None,
@@ -336,10 +341,11 @@ impl Ledger {
                 if self.lowest.is_none_or(|(lowest, _)| header.height < lowest) {
                     self.lowest = Some((header.height, record.index));
                 }
-                if let Some(producer) = header.producer()
-                    && self.highest(&producer).is_none_or(|highest| highest.height <= header.height)
-                {
-                    self.highest.insert(producer, record.index);
+                if let Some(producer) = header.producer() {
+                    let peaks = self.highest.entry(producer).or_default();
+                    self.peaks -= peaks.indices().len();
+                    peaks.insert(header, record.index);
+                    self.peaks += peaks.indices().len();
                 }
             }
             Fact::Rival(header) => drop(self.rivals.insert(header.name(), record.index)),
@@ -392,7 +398,7 @@ impl Ledger {
                     Fact::Delivered(header) | Fact::Promoted(header) => {
                         let highest = header.producer().and_then(|key| self.highest.get(&key));
                         highest
-                            .filter(|&highest| highest == index)
+                            .and_then(|peaks| peaks.indices().find(|&peak| peak == index))
                             .or((self.lowest == Some((header.height, *index))).then_some(index))
                             .or(self.promoted.get(&header.height).filter(|&first| first == index))
                             .or(self.delivered.get(&header.height))
@@ -471,7 +477,7 @@ impl Ledger {
             + others
             + self.documents.records()
             + self.conflicts.names().len() * conflicts::RECORDS as usize
-            + self.highest.len()
+            + self.peaks
             + usize::from(self.lowest.is_some())
             + usize::from(self.highest_signed.is_some())
             + usize::from(self.start.is_some())
@@ -574,11 +580,6 @@ impl Ledger {
         let rivals = self.rivals.iter().filter(|(name, _)| name.height == Height(height));
         let own = self.promoted.get(&height).or(self.delivered.get(&height));
         self.header(rivals.map(|(_, index)| index).chain(own).min()?)
-    }
-
-    /// The highest of a producer's blocks that this log has ever delivered, even if it has been pruned.
-    pub fn highest(&self, producer: &PublicKey) -> Option<&Header> {
-        self.header(self.highest.get(producer)?)
     }
 
     pub fn has_streamed(&self) -> bool {

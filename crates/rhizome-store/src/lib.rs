@@ -54,6 +54,7 @@ mod epoch;
 mod evidence;
 mod given_roster;
 mod group_commit;
+mod later_formats;
 mod ledger;
 mod log;
 mod lookup;
@@ -102,7 +103,7 @@ pub use self::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 pub use self::given_roster::{Edition, GivenRoster, SaveError};
 use self::group_commit::{GroupCommit, Staged};
 use self::ledger::Conflict;
-pub use self::ledger::{Found, Ledger, RECORDS_KEPT};
+pub use self::ledger::{Accounts, Found, Ledger, RECORDS_KEPT};
 use self::log::{Log, Opened};
 pub use self::migration::Opening;
 use self::newest::Newest;
@@ -139,7 +140,7 @@ pub enum OpenError {
     /// A later release has migrated the directory.
     #[error("it is in format {0}, of a later release; run that, or start with an empty directory")]
     Format(u32),
-    /// The directory holds blocks that only a later release can read.
+    /// The directory holds blocks, or signed beginnings of blocks, that only a later release can read.
     #[error(
         "it holds blocks up to height {height} in format {number}, of a later release; run that until they are pruned, or start with an empty directory"
     )]
@@ -148,6 +149,16 @@ pub enum OpenError {
         number: u8,
         /// Its height.
         height: u64,
+    },
+    /// The directory holds an abandoned block that only a later release can read. No pruning removes it.
+    #[error(
+        "it holds an abandoned block in format {number}, of a later release; run that, or give the block up by removing `{file}`"
+    )]
+    AbandonedFormat {
+        /// The block's format.
+        number: u8,
+        /// The block's mark.
+        file: String,
     },
     /// The file system refused.
     #[error(transparent)]
@@ -227,8 +238,9 @@ impl Store {
         let Opened { mut log, records, doubt } =
             Log::open(&disk, label, history.div_ceil(2) as usize)?;
         let (mut ledger, changed) = Ledger::replay(records, history, salt);
-        if matches!(opening, Opening::Use | Opening::Keep { .. }) {
-            migration::check_block_formats(&ledger)?;
+        let may_be_later = matches!(opening, Opening::Use | Opening::Keep { .. });
+        if may_be_later {
+            later_formats::check_log(&ledger)?;
         }
         if noted.is_none() {
             // A full disk may delay the new label until the first record.
@@ -282,6 +294,9 @@ impl Store {
         let origin = store.log.lock().label().origin;
         let found =
             Found { epoch, origin, segments: store.recover_segments()?, ..store.take_stock()? };
+        if may_be_later {
+            store.check_formats_beside_log(&found.segments)?;
+        }
         if let Err(error) = store.reserve.keep(&*store.disk) {
             warn!(%error, "cannot reserve space for the log; no block is stored until there is some");
         }

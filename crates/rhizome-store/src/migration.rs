@@ -11,7 +11,7 @@
 
 use std::fmt;
 
-use rhizome_mesh::{Origin, UnknownFormat};
+use rhizome_mesh::Origin;
 
 use super::disk::Disk;
 use super::ledger::{Ledger, RECORDS_KEPT};
@@ -72,22 +72,6 @@ impl Store {
         let (store, _) = Self::open_keeping(label.format, disk, label, RECORDS_KEPT, salt)?;
         // A start would put the new label off on a full disk.
         Ok(store.make_room(&mut store.log.lock())?)
-    }
-}
-
-/// Refuses blocks that only a later release can read. The mesh would not know of them, and so a witness would deny them.
-pub(super) fn check_block_formats(ledger: &Ledger) -> Result<(), OpenError> {
-    let delivered = ledger.heights().filter_map(|height| ledger.delivered(height));
-    let headers = delivered.chain(ledger.unfinished()).chain(ledger.all_inherited());
-    // Every format has the height in the same place. Bytes that lack it are no header at all.
-    let unknown = headers.filter_map(|header| {
-        UnknownFormat::of(&header.signed).filter(|it| it.height.0 == header.height)
-    });
-    match unknown.max_by_key(|it| it.height) {
-        Some(UnknownFormat { number, height, .. }) => {
-            Err(OpenError::BlockFormat { number, height: height.0 })
-        }
-        None => Ok(()),
     }
 }
 

@@ -28,7 +28,9 @@ impl Store {
         let opened = Self::open(disk, label, RECORDS_KEPT, [0; 32]);
         match opened.and_then(|(store, _)| Ok(store.saved_claims()?)) {
             Err(error) if has_failed.load(Ordering::Relaxed) => Err(error),
-            Err(error @ OpenError::BlockFormat { .. }) => Err(error),
+            Err(error @ (OpenError::BlockFormat { .. } | OpenError::AbandonedFormat { .. })) => {
+                Err(error)
+            }
             // Any other error may come of a dropped write, or of a running node's.
             _ => Ok(()),
         }

@@ -19,7 +19,6 @@ use std::sync::atomic::Ordering;
 use std::{io, slice};
 
 use bytes::{Buf, BufMut, Bytes};
-use rhizome_mesh::SignedHeader;
 use tracing::error;
 
 use super::lookup::{Lookup, unreadable};
@@ -91,12 +90,9 @@ impl Store {
     /// The height of this node's highest block, or 0. A remote signer's does not count, since a roster can strike that out.
     fn signed_last(&self) -> u64 {
         let key = self.log.lock().label().key;
-        let has_signer = |signed: &[u8]| {
-            SignedHeader::parse(signed).is_ok_and(|header| header.fields().signer.is_some())
-        };
         self.ledger()
             .highest(&key)
-            .filter(|header| !has_signer(&header.signed))
+            .filter(|header| header.signer().is_none())
             .map_or(0, |header| header.height)
     }
 

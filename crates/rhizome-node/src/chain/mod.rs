@@ -102,7 +102,8 @@ pub(crate) struct Confirmer {
 
 impl Confirmer {
     pub fn new(config: &Config, nonce: Nonce, ledger: &Ledger, claims: &[u8]) -> Confirmer {
-        let recall = Recall::new(nonce, ledger.start(&config.identity.key()));
+        let own = config.identity.key();
+        let recall = Recall::new(nonce, ledger.start(&own), ledger.accounts(&own));
         let (claims, pages) = (Claims::recover(claims), Pages::new(nonce));
         let witnesses = Witnesses::unknown(config);
         let drawn = u128::from_be_bytes(nonce);
@@ -388,12 +389,13 @@ impl Confirmer {
         for (question, nonce) in self.claims.take_answerable() {
             let ledger = &*records.ledger();
             let runs = mesh.unusable_heights(MAX_RUNS).into_iter();
+            let highest = ledger.highest_in(&question.from, mesh.roster());
             let history = History {
                 office: office_of(mesh),
                 claim: self.claims.of(&question.from),
                 floor: ledger.floor(),
                 runs: runs.map(|run| run.start().0..=run.end().0).collect(),
-                header: ledger.highest(&question.from).map_or(&[][..], |header| &header.signed),
+                header: highest.map_or(&[][..], |header| &header.signed),
             };
             mesh.reply(now, &question, &Said::History(nonce, history).to_vec());
         }

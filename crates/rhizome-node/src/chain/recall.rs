@@ -20,7 +20,7 @@ use super::starts::Starts;
 use super::wire::{History, Said};
 use super::witnesses::{Witnesses, office_of};
 use crate::NotReady;
-use crate::store::Start;
+use crate::store::{Accounts, Start};
 
 /// At 30 % of random loss each way, one witness leaves so many questions in a row unanswered once in 200 rounds.
 const STEADY_TRIES: u32 = 8;
@@ -52,10 +52,10 @@ pub(super) struct Recall {
 }
 
 impl Recall {
-    pub fn new(nonce: Nonce, saved: Start) -> Recall {
+    pub fn new(nonce: Nonce, saved: Start, accounts: Accounts) -> Recall {
         Recall {
             nonce,
-            starts: Starts::new(nonce, saved),
+            starts: Starts::new(nonce, saved, accounts),
             answers: BTreeMap::new(),
             has_a_say: false,
             listening_since: Time::MAX,
@@ -150,13 +150,12 @@ impl Recall {
         }
         self.handle_claim::<B>(mesh.config(), &history.claim);
         if let Ok(header) = SignedHeader::parse(history.header)
-            && let height = header.height()
             && let signer = header.fields().signer
-            && self.shown.get(&signer).is_none_or(|shown| height > shown.height())
+            && self.shown.get(&signer).is_none_or(|shown| header.height() > shown.height())
             && mesh.recall_header(now, header.clone())
         {
+            self.starts.handle_header(header.fields());
             self.shown.insert(signer, header);
-            self.starts.handle_header(height);
         }
         if !witnesses.are_in(history.office) {
             return mesh.call_roll(now);
@@ -179,9 +178,9 @@ impl Recall {
         mesh.set_word(self.starts.word());
         // A client may put the bytes of a listed header again, after which the log would account for that header.
         if self.is_asking(witnesses)
-            && let Some(height) = mesh.newest_signed()
+            && let Some(header) = mesh.newest_signed().and_then(|height| mesh.header(height))
         {
-            self.starts.handle_header(height);
+            self.starts.handle_header(header.fields());
         }
         if now < self.poll_timeout(witnesses) {
             return;

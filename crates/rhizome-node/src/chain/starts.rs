@@ -18,11 +18,11 @@
 use std::collections::BTreeSet;
 
 use rhizome_mesh::time::SAVE_EVERY;
-use rhizome_mesh::{Height, PublicKey, Time};
+use rhizome_mesh::{Header, Height, PublicKey, Time};
 use tracing::warn;
 
 use super::claim::{Claim, Nonce};
-use crate::store::Start;
+use crate::store::{Accounts, Start};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -47,6 +47,8 @@ pub(super) struct Starts {
     is_overridden: bool,
     /// The highest height that this process may have signed.
     signed_here: Height,
+    /// What the disk may have signed before the start.
+    accounts: Accounts,
     /// What the log is to say, what it says, and whether the disk is writing.
     record: Start,
     synced: Start,
@@ -55,7 +57,7 @@ pub(super) struct Starts {
 }
 
 impl Starts {
-    pub fn new(nonce: Nonce, saved: Start) -> Starts {
+    pub fn new(nonce: Nonce, saved: Start, accounts: Accounts) -> Starts {
         let covered = saved.covered.filter(|_| !saved.is_outdated);
         let (number, saved_nonce) = covered.unwrap_or((saved.number, saved.nonce));
         let claim = Claim { number, nonce: saved_nonce };
@@ -68,6 +70,7 @@ impl Starts {
             is_taking_over: covered.is_some(),
             is_overridden: false,
             signed_here: Height::ZERO,
+            accounts,
             record: saved,
             synced: saved,
             is_saving: false,
@@ -135,11 +138,12 @@ impl Starts {
         }
     }
 
-    /// Takes in the height of a header that this key has signed.
-    pub fn handle_header(&mut self, height: Height) {
+    /// Takes in a header that this key or its signer has signed.
+    pub fn handle_header(&mut self, header: &Header) {
+        let (height, on_disk) = (header.height, Height(self.accounts.under(header.signer)));
         if self.is_taking_over {
             self.record.word = self.record.word.max(height.0);
-        } else if height > self.signed_here.max(self.word()).max(Height(self.record.signed)) {
+        } else if height > self.signed_here.max(self.word()).max(on_disk) {
             self.stop("this node's key has signed a block on another disk");
         }
     }

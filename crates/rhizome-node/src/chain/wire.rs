@@ -76,7 +76,7 @@ pub struct History<'a> {
     /// These cover the heights above the floor at which it gives no receipt for a new block, and that
     /// no inventory shows.
     pub runs: Vec<RangeInclusive<u64>>,
-    /// The asker's highest header that the witness has ever delivered, or nothing.
+    /// The asker's highest header that the witness has ever delivered under a key that its roster lists, or nothing.
     pub header: &'a [u8],
 }
 

@@ -126,8 +126,7 @@ impl SignerRecord {
     /// Succeeds unless a node that has lost its disk knows of a start or a block that this record lacks.
     pub(super) fn note_asker(&mut self, asker: Asker) -> Result<(), SignError> {
         if asker.is_outdated {
-            let is_behind = (1..asker.start).contains(&self.start)
-                || self.slots.iter().all(|&(height, _)| height < asker.signed);
+            let is_behind = (1..asker.start).contains(&self.start) || self.lacks(asker.signed);
             return if is_behind { Err(SignError::Outdated) } else { Ok(()) };
         }
         if asker.start > self.start {
@@ -138,6 +137,12 @@ impl SignerRecord {
             self.start = asker.start;
         }
         Ok(())
+    }
+
+    /// Whether no block was signed at this height. A higher slot says nothing, since it may be a leap's.
+    fn lacks(&self, height: u64) -> bool {
+        let heights = self.slots.map(|(signed, _)| signed);
+        !heights.contains(&height) && heights.iter().any(|&signed| signed < height)
     }
 
     /// Succeeds if this block may be signed, and then no other ever may at its height.
@@ -302,6 +307,17 @@ mod tests {
         assert_eq!(record.note_asker(outdated(6, 7)), Err(SignError::Outdated));
         assert_eq!(record.note_asker(outdated(4, 8)), Err(SignError::Outdated));
         assert_eq!(record.note_asker(outdated(4, 7)), Ok(()));
+    }
+
+    #[test]
+    fn a_leap_in_the_record_hides_no_block_that_the_record_lacks() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut record = SignerRecord::create(&dir.path().join("record"), [1; 32], 7).unwrap();
+        for height in [8, 1 << 30, 9] {
+            record.note(height, BlockHash::of(b"")).unwrap();
+        }
+        let mut ask = |signed| record.note_asker(Asker { start: 0, signed, is_outdated: true });
+        assert_eq!([0, 7, 9, 10].map(&mut ask), [Ok(()), Ok(()), Ok(()), Err(SignError::Outdated)]);
     }
 
     #[test]

@@ -40,6 +40,14 @@ impl Ledger {
         all.into_iter().map(|(conflict, _)| conflict.clone()).collect()
     }
 
+    /// The headers of the conflicts above the floor, whether or not they parse.
+    pub(crate) fn conflicting(&self) -> impl Iterator<Item = &Header> {
+        self.records.values().filter_map(|record| match &record.fact {
+            Fact::Conflicting(header) if header.height > self.floor() => Some(header),
+            _ => None,
+        })
+    }
+
     /// The pruned blocks whose records are still here.
     pub(super) fn pruned(&self) -> impl Iterator<Item = &Header> {
         self.records.range(self.retired_before..).filter_map(|(_, record)| match &record.fact {

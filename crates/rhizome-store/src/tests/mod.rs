@@ -24,6 +24,10 @@ mod given_roster;
 #[cfg(test)]
 mod inherited;
 #[cfg(test)]
+mod later_formats;
+#[cfg(test)]
+mod leaps;
+#[cfg(test)]
 mod migration;
 #[cfg(test)]
 mod parts;

@@ -145,12 +145,7 @@ fn a_block_under_a_key_that_has_been_replaced_gets_a_final_answer() {
 fn a_new_signers_key_cures_a_wrong_leap() {
     let (mut network, members, home) = started(4, 1);
     let _signer = home.start("signer", &["1", "2"]);
-    network.spread([1]);
-    let leap = network.nodes[0].request("PUT", "/v1/blocks/5000000?leap=true", &[], b"leap");
-    assert_eq!(leap.status, 201);
-    let next = with_signers(&members, &[from(1, 1), from(2, 2)]);
-    network.nodes.iter().for_each(|node| drop(reload_disowning(node, &next)));
-    network.spread([2]);
+    leap_and_cure(&mut network, &members);
     network.nodes[0].kill();
     network.nodes[0].start();
     network.spread([3]);
@@ -255,34 +250,34 @@ fn an_absent_or_frozen_signer_gives_503_and_holds_up_nothing_else() {
     });
 }
 
-/// Block 2 is signed and reaches nobody. The producer then loses its disk, and its signer gets back a copy of its record.
-fn sign_again_after_a_lost_disk(copy_record: impl Fn(&mut Network, &dyn Fn())) {
-    let (mut network, _, home) = started(4, 1);
+/// Block 9 is signed and reaches nobody. The producer then loses its disk, and its signer gets back a copy of its record.
+fn sign_again_after_a_lost_disk(copy_record: impl Fn(&mut Network, &[Member], &dyn Fn())) {
+    let (mut network, members, home) = started(4, 1);
     let (signer, [record, copy]) =
-        (home.start("signer", &["1"]), ["record", "copy"].map(|name| home.0.join(name)));
-    copy_record(&mut network, &|| _ = fs::copy(&record, &copy).unwrap());
+        (home.start("signer", &["1", "2"]), ["record", "copy"].map(|name| home.0.join(name)));
+    copy_record(&mut network, &members, &|| _ = fs::copy(&record, &copy).unwrap());
     network.nodes[1..].iter_mut().for_each(Node::kill);
-    let put = || network.nodes[0].request("PUT", "/v1/blocks/2?confirm=false", &[], &block(2));
+    let put = || network.nodes[0].request("PUT", "/v1/blocks/9?confirm=false", &[], &block(9));
     assert_eq!(put().status, 202);
     drop(signer);
     network.nodes[0].kill();
     fs::remove_dir_all(&network.nodes[0].files.data_dir).unwrap();
     fs::rename(&copy, &record).unwrap();
-    let _signer = home.start("signer", &["1"]);
+    let _signer = home.start("signer", &["1", "2"]);
     network.nodes.iter_mut().for_each(Node::start);
     let answer = eventually("the producer has heard its witnesses", || {
-        let answer = network.nodes[0].put(2, b"other bytes");
+        let answer = network.nodes[0].put(9, b"other bytes");
         (!["not_ready", "busy"].map(Some).contains(&answer.json()["error"].as_str()))
             .then_some(answer)
     });
     answer.assert_error(503, "outdated");
-    network.nodes[0].set_highest_signed(2);
-    network.spread([3]);
+    network.nodes[0].set_highest_signed(9);
+    network.spread([10]);
 }
 
 #[test]
 fn a_record_from_before_the_last_start_signs_nothing_for_a_node_that_has_lost_its_disk() {
-    sign_again_after_a_lost_disk(|network, copy| {
+    sign_again_after_a_lost_disk(|network, _, copy| {
         network.spread([1]);
         copy();
         network.nodes[0].kill();
@@ -293,9 +288,29 @@ fn a_record_from_before_the_last_start_signs_nothing_for_a_node_that_has_lost_it
 
 #[test]
 fn nor_does_one_from_before_a_block_that_the_witnesses_show() {
-    sign_again_after_a_lost_disk(|network, copy| {
+    sign_again_after_a_lost_disk(|network, _, copy| {
         copy();
         network.spread([1]);
+    });
+}
+
+/// The second key takes over at height 2, below the first one's leap.
+fn leap_and_cure(network: &mut Network, members: &[Member]) {
+    network.spread([1]);
+    let leap = network.nodes[0].request("PUT", "/v1/blocks/5000000?leap=true", &[], b"leap");
+    assert_eq!(leap.status, 201);
+    network.nodes.iter().for_each(|node| node.await_bytes(5_000_000, b"leap"));
+    let next = with_signers(members, &[from(1, 1), from(2, 2)]);
+    network.nodes.iter().for_each(|node| drop(reload_disowning(node, &next)));
+    network.spread([2]);
+}
+
+#[test]
+fn nor_does_it_after_a_cured_leap() {
+    sign_again_after_a_lost_disk(|network, members, copy| {
+        leap_and_cure(network, members);
+        copy();
+        network.spread([3]);
     });
 }
 
