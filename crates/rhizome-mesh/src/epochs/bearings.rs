@@ -3,6 +3,9 @@
 //! Those of the first term may be gone, and the node itself may outweigh the rest. So a node that has been lost for a
 //! while also goes by most of the other public members' stake. They can lead it only to witnesses that its roster
 //! wishes for in some term.
+//!
+//! Invariant: those who lead it have a third of all the stake, so they are not all liars. Where the others together have
+//! less, it takes every one of them, and most of the members by heads.
 
 use std::time::Duration;
 
@@ -19,8 +22,12 @@ const MAX_TERMS: usize = 64;
 #[derive(Default)]
 pub(super) struct Bearings {
     lost_since: Option<Time>,
-    /// Whom the node goes by. It is empty unless the node is lost.
+    /// The other members with stake. It is empty unless the node is lost.
     guides: WitnessSet,
+    /// The same with the node itself.
+    stakeholders: WitnessSet,
+    /// Other public members, each counted alike. It is empty unless the guides have under a third of the stake.
+    heads: WitnessSet,
     /// The last epoch that they have named, and that the roster does not wish for.
     unwished: Digest,
 }
@@ -31,7 +38,13 @@ impl Bearings {
             *self = Bearings::default();
         } else if now - *self.lost_since.get_or_insert(now) >= LOST_AFTER && self.guides.is_empty()
         {
-            self.guides = roster.stakeholders().filter(|key| *key != me);
+            self.stakeholders = roster.stakeholders();
+            self.guides = self.stakeholders.filter(|key| *key != me);
+            if !self.guides.is_empty() && !self.stakeholders.is_third(|key| *key != me) {
+                let others = roster.public_members().map(|member| member.key);
+                self.heads =
+                    WitnessSet::of_equals(others.filter(|key| *key != me).take(WitnessSet::SEATS));
+            }
         }
     }
 
@@ -39,13 +52,16 @@ impl Bearings {
         *self = Bearings { lost_since: self.lost_since, ..Bearings::default() };
     }
 
-    pub fn guides(&self) -> &WitnessSet {
-        &self.guides
+    /// Whose posts the node needs.
+    pub fn guides(&self) -> [&WitnessSet; 2] {
+        [&self.guides, &self.heads]
     }
 
     /// Whether the members that name an epoch may lead the node there.
     pub fn lead_to(&self, digest: Digest, names: impl Fn(&PublicKey) -> bool) -> bool {
-        digest != self.unwished && self.guides.is_most(names)
+        let has_an_honest_one = self.stakeholders.is_third(&names)
+            || self.guides.keys().all(|key| names(&key)) && self.heads.is_most(&names);
+        digest != self.unwished && self.guides.is_most(&names) && has_an_honest_one
     }
 
     /// Whether they do, now that the epoch's witnesses are known.

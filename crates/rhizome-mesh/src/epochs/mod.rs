@@ -798,7 +798,8 @@ impl Epochs {
             self.epoch().into_iter().flat_map(|epoch| [&epoch.witnesses, &epoch.predecessors]);
         let onlookers =
             self.asks_onlookers().then_some(&self.onlookers).into_iter().flatten().copied();
-        sets.chain([&self.wishes.told().set, self.bearings.guides()])
+        sets.chain([&self.wishes.told().set])
+            .chain(self.bearings.guides())
             .flat_map(WitnessSet::keys)
             .filter(|key| *key != self.me)
             .chain(onlookers)

@@ -150,6 +150,15 @@ impl Tally {
     }
 }
 
+/// In this history a liar with a quarter of the stake outweighs all others but the node that it misleads.
+#[test]
+fn a_liar_leads_no_heavy_newcomer_to_an_epoch_of_its_own() {
+    let seed = 8_100_127;
+    let plot = Plot { seed, kind: Kind::of(seed), troubles: None, has_tail: false };
+    let breaches = play([plot].into_iter(), None).breaches;
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
+
 #[test]
 fn changes_of_witnesses_amid_faults_give_no_wrong_answer_and_no_stall() {
     let plots = seeds(0..68).map(|seed| Plot {
