@@ -92,6 +92,9 @@ pub struct Recovered {
     pub epoch: Bytes,
     /// Which release began the disk.
     pub origin: Origin,
+    /// Something outside the disk says that this key has had a block of the network, so an empty disk is no new one.
+    /// False proves nothing.
+    pub has_had_blocks: bool,
     /// The heights of the stored blocks that the roster disowns without anybody's consent. The node lists each as held
     /// until it is pruned, a third of the witnesses have given it up, or they show that no quorum has it.
     pub defended: Vec<Height>,

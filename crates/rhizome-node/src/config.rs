@@ -102,6 +102,8 @@ fn is_empty(path: &Path) -> bool {
 pub struct Config {
     /// The node's keys.
     pub identity: Identity,
+    /// The file that those were read from. The node notes beside it, as `NAME.used`, that the key has had a block.
+    pub key_file: Option<PathBuf>,
     // Off by default. `Settings::signer` says why, and when to set it.
     /// Signs the blocks for which this member's entry has [`signers`](crate::Member::signers).
     pub signer: Option<Arc<dyn Signer>>,
@@ -237,6 +239,7 @@ impl Settings {
             roster_file: Some(files.file),
             roster_source,
             signer: self.signer.map(|signer| Arc::new(signer) as _),
+            key_file: Some(self.key),
             pins_file: self.file,
             listen,
             advertise: self.advertise,
@@ -427,6 +430,7 @@ impl Config {
         Ok(Self {
             roster_file: None,
             roster_source: RosterSource::Operator,
+            key_file: None,
             pins_file: None,
             data_dir,
             listen: usual.listen_address(),

@@ -207,7 +207,7 @@ impl Chain {
         self.awake().map_or(Time::MAX, Confirmer::poll_timeout)
     }
 
-    /// The message that says that its sender has this block synced, is in office in this epoch, has long been calm, and has no claim.
+    /// The message that says that its sender has this block synced, is in office in this epoch, is in its first calm, and has no claim.
     pub fn receipt(office: Digest, name: BlockName) -> Vec<u8> {
         Confirmer::receipt(office, name)
     }

@@ -201,6 +201,7 @@ impl Ledger {
             skips: found.skips,
             epoch: found.epoch,
             origin: found.origin,
+            has_had_blocks: false,
             defended: Vec::new(),
         }
     }

@@ -46,7 +46,7 @@ pub struct Status {
     pub signing_error: Option<String>,
     /// Seconds since the node started.
     pub uptime_s: u64,
-    /// Whether the node has neighbours, has caught up and can store blocks.
+    /// Whether the node has neighbours, has caught up and can store blocks, and is back in office if it is a witness.
     pub ready: bool,
     /// Why the node is not ready, if it is not.
     pub reason: Option<String>,
@@ -76,6 +76,9 @@ pub struct Status {
     pub position: Option<u64>,
     /// What looks wrong with the position, or with having none.
     pub position_warning: Option<String>,
+    /// What the node risks by having no position, where its roster asks for none.
+    #[serde(default)]
+    pub position_note: Option<String>,
     /// How many blocks the node knows of and does not hold.
     pub missing: usize,
     /// The delivered heights whose files await repair.
@@ -174,7 +177,7 @@ pub struct CutOffPeer {
 impl Status {
     pub(crate) fn of<H: Host>(driver: &Driver<H>) -> Self {
         let (mesh, roster, reason) =
-            (driver.mesh.status(), driver.mesh.roster(), driver.readiness().err());
+            (driver.mesh.status(), driver.mesh.roster(), driver.readiness_for_probes().err());
         let (vitals, key) = (driver.vitals(), driver.mesh.config().identity.key());
         let overlay = driver.mesh.overlay();
         let seconds_since = |then: Time| (driver.now() - then).as_secs();
@@ -226,6 +229,7 @@ impl Status {
             newest_height: newest_height(&driver.mesh, held.last().copied()),
             position: mesh.position.map(|height| height.0),
             position_warning: position_warning(driver),
+            position_note: position_note(mesh.position.is_some(), roster),
             missing: mesh.missing,
             damaged,
             file_errors,
@@ -272,6 +276,13 @@ fn addresses(epoch: &EpochStatus, roster: &Roster) -> impl Iterator<Item = Witne
     })
 }
 
+fn position_note(has_position: bool, roster: &Roster) -> Option<String> {
+    let WithoutPosition::Trusts { producers } = roster.without_position()? else { return None };
+    (!has_position).then(|| {
+        format!("it has {producers} producers and no position, so any of them can stop the rest")
+    })
+}
+
 /// Only a chain that has had blocks shows either fault.
 fn position_warning<H: Host>(driver: &Driver<H>) -> Option<String> {
     let (status, roster) = (driver.mesh.status(), driver.mesh.roster());
@@ -279,9 +290,6 @@ fn position_warning<H: Host>(driver: &Driver<H>) -> Option<String> {
         (None, Some(WithoutPosition::WaitsAsAsked | WithoutPosition::WaitsByDefault), _) => Some(
             "it has no position, and takes no block beyond the horizon until it or enough producers are given one".into(),
         ),
-        (None, Some(WithoutPosition::Trusts { producers }), _) => Some(format!(
-            "it has {producers} producers and no position, so any of them can stop the rest"
-        )),
         (Some(position), _, newest) if position > newest.plus(Publish::MAX_STEP) => Some(format!(
             "its position is {position}, far above the newest block, {newest}; only a restart lowers it"
         )),

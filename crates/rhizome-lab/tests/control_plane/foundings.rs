@@ -166,17 +166,41 @@ fn witnesses_that_were_rolled_back_with_empty_disks_do_not_pass_for_sound() {
     assert!(all_get_ready(&mut net));
 }
 
-/// Open: see `journal/bugs/b11-upgrade-without-directories.md`. The roster has no `genesis` line.
-#[test]
-#[should_panic(expected = "the confirmed block is denied")]
-fn a_quorum_that_starts_without_its_directories_forgets_no_confirmed_block() {
+/// The roster has no `genesis` line.
+fn lose_a_quorums_directories(has_writable_key: bool) {
     let mut net = running(4, staked(4, 0..4));
+    net.nodes.iter_mut().for_each(|node| node.has_writable_key = has_writable_key);
     confirm_all(&mut net, [1]);
     net.stop(0);
     (1..4).for_each(|node| net.wipe(node));
     (1..4).for_each(|node| net.start(node));
     net.run(30_000);
     assert_ne!(net.request(1, 1), "404", "the confirmed block is denied");
+    assert!(put(&mut net, 1, 1).is_err());
+    net.start(0);
+    assert!(all_get_ready(&mut net));
+    assert_eq!((net.get(1, 1), put(&mut net, 0, 2)), ("200", Ok(())));
+}
+
+#[test]
+fn a_quorum_that_starts_without_its_directories_forgets_no_confirmed_block() {
+    lose_a_quorums_directories(true);
+}
+
+/// Open: see `journal/bugs/b11-upgrade-without-directories.md`.
+#[test]
+#[should_panic(expected = "the confirmed block is denied")]
+fn nor_does_one_that_cannot_write_beside_its_keys() {
+    lose_a_quorums_directories(false);
+}
+
+#[test]
+fn a_network_begins_again_with_its_keys_once_all_its_witnesses_are_empty() {
+    let mut net = running(4, staked(4, 0..4));
+    confirm_all(&mut net, [1]);
+    (0..4).for_each(|node| net.wipe(node));
+    net.start_all();
+    confirm_all(&mut net, [1]);
 }
 
 #[test]

@@ -28,6 +28,10 @@ fn asking_for_more_copies_does_not_confirm_a_block_with_one() {
 fn two_hostile_receipts_do_not_confirm_a_block_that_has_not_left() {
     let mut net = Net::new(12, roster(members(12, 1), Schedule::Any));
     net.start_all();
+    // The producer has heard of their calms, so one receipt of each counts.
+    let earlier = Chain::receipt(net.mesh(1).post().epoch, net.dud(0, 9, 0).name());
+    (1..3).for_each(|node| net.inject(node, 0, &Frame::Message(&earlier)));
+    net.run(15);
     assert_eq!(net.publish(0, 1, bytes(1, 8 << 20, 0)), Ok(()));
     net.run(15);
     let receipt =

@@ -5,8 +5,8 @@ use std::ops::Range;
 use rhizome_mesh::wire::{Frame, NamesRequest};
 use rhizome_mesh::{Admission, Height};
 
-use crate::custody::{judge, name};
-use crate::epochs::{running, staked};
+use crate::custody::{confirm_all, judge, name};
+use crate::epochs::{cut_off, running, staked};
 use crate::net::{Net, bytes};
 use crate::returns::is_healthy;
 
@@ -134,7 +134,32 @@ fn a_witness_that_keeps_returning_costs_each_block_one_round_trip() {
         }
         (net.now - began).as_millis()
     };
-    let calm = confirm(1, false);
-    let stirred = (2..6).map(|height| confirm(height, true)).max().unwrap();
+    // The receipts for a process's first block tell it of the witnesses' calms.
+    let [first, calm] = [1, 2].map(|height| confirm(height, false));
+    assert!(first < calm + 260, "{first} ms, and then {calm}");
+    let stirred = (3..7).map(|height| confirm(height, true)).max().unwrap();
     assert!((calm + 150..calm + 260).contains(&stirred), "{calm} ms, and then {stirred}");
+}
+
+/// As when a hypervisor pauses the producer's machine, and hides that from its clocks.
+#[test]
+fn the_receipt_of_a_lost_disk_confirms_nothing_after_a_pause_that_no_clock_counts() {
+    let mut net = running(4, staked(4, 0..4));
+    confirm_all(&mut net, [1]);
+    net.run(3000);
+    cut_off(&mut net, [0, 1]);
+    begin_a_put(&mut net, 2);
+    net.run(300);
+    net.nodes[0].is_paused = true;
+    let paused_at = net.now;
+    net.wipe(1);
+    cut_off(&mut net, [0]);
+    net.start(1);
+    assert!(net.run_until(8000, |net| is_healthy(net, 1)));
+    net.run(3000);
+    cut_off(&mut net, [0, 2]);
+    (net.nodes[0].is_paused, net.nodes[0].clock_lag) = (false, net.now - paused_at);
+    assert!(net.run_until(20_000, |net| !net.nodes[0].confirmations.is_empty()));
+    assert!(net.nodes[2].disk.has_file(name(&net, 0, 2)));
+    assert!(!is_confirmed(&net), "two witnesses have confirmed a block");
 }

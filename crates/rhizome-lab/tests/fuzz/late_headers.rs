@@ -118,6 +118,13 @@ fn epoch(world: &World<Hollow>) -> rhizome_mesh::wire::Digest {
     world.nodes[0].mesh.post().epoch
 }
 
+/// The hostile nodes name their calms, so that a single receipt of theirs counts for each later block.
+fn introduce_witnesses(world: &mut World<Hollow>) {
+    let name = BlockName { height: Height::ZERO, hash: [1; 32].into() };
+    let receipt = Chain::receipt(epoch(world), name);
+    (0..2).for_each(|which| world.send(which, 0, &Frame::Message(&receipt).to_vec()));
+}
+
 /// Only the client still has the bytes, and it puts them again only once it has its answer.
 #[test]
 fn the_wait_for_copies_ends_when_the_producers_own_turns_out_to_be_damaged() {
@@ -137,6 +144,7 @@ fn the_wait_for_copies_ends_when_the_producers_own_turns_out_to_be_damaged() {
 #[test]
 fn a_producer_does_not_wait_for_the_spread_of_a_block_that_was_confirmed() {
     let mut world = World::<Hollow>::new(4);
+    introduce_witnesses(&mut world);
     for height in 1..=4 {
         world.publish(0, height, 1000);
         world.confirm(0, height);
@@ -168,6 +176,7 @@ fn a_producer_does_not_wait_for_the_spread_of_a_block_that_was_confirmed() {
 /// Four blocks are out, which all three neighbours say that they hold.
 fn spread_window() -> World<Hollow> {
     let mut world = World::<Hollow>::new(4);
+    introduce_witnesses(&mut world);
     (1..=4).for_each(|height| world.publish(0, height, 1000));
     world.run(3000);
     (0..2).for_each(|which| world.send(which, 0, &holds_everything()));
@@ -218,6 +227,7 @@ fn the_word_of_a_returning_producers_first_neighbour_does_not_show_that_a_block_
 #[test]
 fn a_producer_that_loses_its_neighbours_does_not_settle_for_the_one_receipt_that_it_has() {
     let mut world = World::<Hollow>::new(128);
+    introduce_witnesses(&mut world);
     world.nodes[1].deaf = true;
     world.publish(0, 1, 1000);
     world.confirm(0, 1);
@@ -235,6 +245,7 @@ fn a_producer_that_loses_its_neighbours_does_not_settle_for_the_one_receipt_that
 #[test]
 fn a_producer_whose_roster_has_nodes_to_spare_never_settles_for_one_receipt() {
     let mut world = World::<Hollow>::new(128);
+    introduce_witnesses(&mut world);
     world.nodes[1].deaf = true;
     world.hostile[1].ban(world.now, PeerId(0));
     assert!(world.run_until(5000, |world| world.nodes[0].mesh.status().neighbours == 1));

@@ -15,7 +15,7 @@
 //! | Founding | Over two thirds of the wished weight share the wish, unless a third of the members asked know of another epoch. A roster's `genesis` names the only epoch that may be founded. |
 //! | Moving on | A quorum in office and a quorum of the wished set share the wish. A newcomer counts once it has caught up, or can no longer do so. |
 //! | Following | A third of the node's witnesses or of its wished set name a later epoch, or of their predecessors during the handover. So newcomers that would be a quorum must first join without stake. A node that has lost its disk also takes its [bearings]. |
-//! | Taking office | The witness has copied from a quorum of the old ones, or from a third of those in office. After an empty disk it needs sound witnesses that meet every quorum, and most of the others. Empty disks begin an epoch only if the roster has no `genesis`, or an open one. |
+//! | Taking office | The witness has copied from a quorum of the old ones, or from a third of those in office. After an empty disk it needs sound witnesses that meet every quorum, and most of the others. Empty disks begin an epoch only if the roster has no `genesis`, or an open one. If their keys have had blocks, all witnesses must answer. |
 //! | Returning | After any start, a witness in office gives no receipt and no vote until it has copied from most of the others. It goes on asking about blocks that those leave in doubt. |
 
 mod bearings;
@@ -55,7 +55,7 @@ use self::wishes::Wishes;
 use crate::config::Config;
 use crate::event::{Origin, Recovered};
 use crate::limits::Limits;
-use crate::report::EpochStatus;
+use crate::report::{EpochStatus, NotReady};
 use crate::table::Table;
 use crate::word::polls::{Holdings, Office};
 
@@ -110,6 +110,10 @@ pub(crate) struct Epochs {
     is_returning: bool,
     /// Since its start this node has neither taken office on others' word nor seen an epoch begin, so its record may be an old one.
     may_be_restored: bool,
+    /// The node has been up to date since its start, and was then in office or no witness.
+    has_resumed: bool,
+    /// See [`Recovered::has_had_blocks`].
+    has_had_blocks: bool,
     /// Some public members beyond the wish, who may know of an epoch although the wished witnesses do not.
     onlookers: Vec<PublicKey>,
     /// Since when enough members have agreed to a founding that no `genesis` names.
@@ -123,8 +127,8 @@ pub(crate) struct Epochs {
     copy: Option<Copy>,
     /// Inherited blocks that cannot have been confirmed, for the table to forget.
     pub refuted: Vec<BlockName>,
-    /// See [`Mesh::calm_since`](crate::Mesh::calm_since).
-    pub calm_since: Time,
+    /// See [`Mesh::calm`](crate::Mesh::calm).
+    pub calm: u64,
 }
 
 impl Epochs {
@@ -136,6 +140,8 @@ impl Epochs {
             handed_over_at: None,
             is_returning: false,
             may_be_restored: false,
+            has_resumed: false,
+            has_had_blocks: recovered.has_had_blocks,
             record: Record::decode(&recovered.epoch),
             unsaved: None,
             has_bootstrap: config.openness.bootstrap.is_some(),
@@ -159,7 +165,7 @@ impl Epochs {
             fetch: None,
             copy: None,
             refuted: Vec::new(),
-            calm_since: now,
+            calm: 0,
         };
         epochs.return_to_record(now);
         epochs
@@ -250,6 +256,28 @@ impl Epochs {
     /// The blocks that keep this node from taking office.
     pub fn owed(&self) -> Option<&Owed> {
         self.copy.as_ref().map(|copy| &copy.owed)
+    }
+
+    /// Whether this node's start is behind it as a witness. No later handover takes that back, since its disk is then sound.
+    pub fn has_resumed(&self, table: &Table) -> Result<(), NotReady> {
+        // A client can always get its node ready, by cancelling the blocks that do not come.
+        let is_waived = self.owed().is_some_and(|owed| {
+            owed.count > 0
+                && owed.names.iter().filter(|&&name| table.is_cancelled(name)).count() == owed.count
+        });
+        if self.has_resumed || !self.awaits_office() || is_waived {
+            return Ok(());
+        }
+        Err(NotReady::NotInOffice { blocks: self.owed().map_or(0, |owed| owed.count) })
+    }
+
+    /// A witness whose handover the others have abandoned has no office to take.
+    fn awaits_office(&self) -> bool {
+        let Office { post, witnesses, predecessors } = self.office();
+        self.is_active
+            && witnesses.contains(&self.me)
+            && predecessors.is_none()
+            && !post.is_in_office()
     }
 
     /// Whether this witness has returned on the word of too few others to know all that it has vouched for.
@@ -376,8 +404,13 @@ impl Epochs {
     fn return_to_record(&mut self, now: Time) {
         self.is_returning = self.phase() == Phase::InOffice;
         self.may_be_restored = self.record.is_some();
-        self.calm_since = now;
+        self.calm += 1;
         self.roll.stir(now);
+    }
+
+    /// The node has caught up, so its epoch is the present one.
+    pub fn review_resumption(&mut self) {
+        self.has_resumed = self.has_resumed || !self.awaits_office();
     }
 
     /// Takes a sign that other witnesses may be in office, or that some are down.
@@ -739,6 +772,7 @@ impl Epochs {
             cut_off,
             posts,
             may_begin,
+            has_had_blocks: self.has_had_blocks,
             awaits_posts,
             may_have_served,
         };

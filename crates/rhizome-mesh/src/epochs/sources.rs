@@ -28,6 +28,8 @@ pub(super) struct Candidate<'a> {
     pub posts: BTreeMap<PublicKey, Post>,
     /// The roster does not say that the chain has begun: it has no `genesis`, or an open one.
     pub may_begin: bool,
+    /// See [`Recovered::has_had_blocks`](crate::Recovered::has_had_blocks).
+    pub has_had_blocks: bool,
     /// A member that may know of a later epoch has yet to answer.
     pub awaits_posts: bool,
     /// The epoch had begun when this process first heard of it, so an old disk may have forgotten an office there.
@@ -137,10 +139,11 @@ impl Sources<'_> {
             post.number > epoch.number && post.phase != Phase::Empty
                 || serves && has_begun(post) && !has_answered(key)
         });
-        // Any witness of a refounding may be the last to have the old chain's blocks.
-        let has_survivors = !epoch.is_founding()
-            || epoch.genesis.above == 0
-            || set.keys().all(|key| has_answered(&key));
+        // Where a chain precedes a founding, any witness may be the last to have its blocks.
+        let has_past =
+            epoch.genesis.above > 0 || self.candidate.has_had_blocks && own.phase == Phase::Empty;
+        let has_survivors =
+            !epoch.is_founding() || !has_past || set.keys().all(|key| has_answered(&key));
         may_be_new && may_begin && set.is_quorum(is_early) && !is_contradicted && has_survivors
     }
 

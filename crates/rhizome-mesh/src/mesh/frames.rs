@@ -118,7 +118,7 @@ impl<B: Backend> Mesh<B> {
             Frame::Tallies(tallies) => self.handle_tallies(now, peer, tallies),
             Frame::NamesRequest(request) => {
                 if request.is_for_office && self.witnesses().contains(&key) {
-                    self.epochs.calm_since = now;
+                    self.epochs.calm += 1;
                     self.skip_survey.handle_return();
                 }
                 let (epochs, table) = (&self.epochs, &self.table);

@@ -12,7 +12,7 @@ use rhizome_wire::wire::Post;
 use super::Mesh;
 use crate::epochs::Epoch;
 use crate::event::Event;
-use crate::report::EpochStatus;
+use crate::report::{EpochStatus, NotReady};
 use crate::word::polls::Holdings;
 
 /// The most inherited blocks that are read back and delivered at once.
@@ -40,10 +40,16 @@ impl<B: Backend> Mesh<B> {
         self.epochs.post()
     }
 
-    /// Since when this node has denied no block to a witness that may have been back with another disk. A start stands
-    /// for any such answer before it.
-    pub fn calm_since(&self) -> Time {
-        self.epochs.calm_since
+    /// The number of this process's *calm*: a time in which it has denied no block to a witness that may have been back
+    /// with another disk. Each such answer begins the next.
+    pub fn calm(&self) -> u64 {
+        self.epochs.calm
+    }
+
+    /// Whether this node has been in office since its start, if it is a witness. Until then its disk may lack blocks that it
+    /// has vouched for. That matters to an operator, and not to the node's client.
+    pub fn has_resumed(&self) -> Result<(), NotReady> {
+        self.epochs.has_resumed(&self.table)
     }
 
     /// The epoch, and which of its witnesses are up.
@@ -179,6 +185,9 @@ impl<B: Backend> Mesh<B> {
 
     pub(super) fn review_epoch(&mut self, now: Time) {
         self.epochs.is_objecting = !self.polls.defended.is_empty();
+        if self.has_caught_up() {
+            self.epochs.review_resumption();
+        }
         // Another survey may begin at the same time, and must have another stamp.
         let (own, stamp) =
             (Holdings { table: &self.table, gate: &self.gate }, self.polls.stamp(now).swap_bytes());

@@ -5,14 +5,14 @@
 //!
 //! Invariant: all that is kept here may be lost, since a producer goes on asking.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_mesh::{Backend, Height, Mesh, Message, PublicKey, Time};
 
 use super::claims::Claims;
-use super::wire::{Giver, MAX_NAMES, Said};
+use super::wire::{Giver, MAX_NAMES, Said, Seeker};
 use super::witnesses::office_of;
 
 /// A receipt is sent as often as it was asked for, up to this.
@@ -39,27 +39,40 @@ struct Asker {
 pub(super) struct Askers {
     incarnation: u32,
     by_key: BTreeMap<PublicKey, Asker>,
+    /// The producers whose last request has said that they [read calms](Seeker::reads_calms).
+    calm_readers: BTreeSet<PublicKey>,
     copy_at: Option<Time>,
 }
 
 impl Askers {
     pub fn new(incarnation: u32) -> Askers {
-        Askers { incarnation, by_key: BTreeMap::new(), copy_at: None }
+        Askers {
+            incarnation,
+            by_key: BTreeMap::new(),
+            calm_readers: BTreeSet::new(),
+            copy_at: None,
+        }
+    }
+
+    /// Notes which kind of receipts a producer reads.
+    pub fn handle_seeker<B: Backend>(&mut self, mesh: &Mesh<B>, from: PublicKey, seeker: Seeker) {
+        let roster = mesh.roster();
+        let is_producer =
+            |key: &PublicKey| roster.find(key).is_some_and(|id| roster.member(id).producer);
+        if !seeker.reads_calms || !is_producer(&from) {
+            self.calm_readers.remove(&from);
+        } else if self.calm_readers.insert(from) && self.calm_readers.len() > roster.len() {
+            self.calm_readers.retain(is_producer);
+        }
     }
 
     /// What goes with this node's receipts for an asker.
-    pub fn giver<B: Backend>(
-        &self,
-        now: Time,
-        mesh: &Mesh<B>,
-        claims: &Claims,
-        asker: &PublicKey,
-    ) -> Giver {
+    pub fn giver<B: Backend>(&self, mesh: &Mesh<B>, claims: &Claims, asker: &PublicKey) -> Giver {
         Giver {
             office: office_of(mesh),
             claim: claims.of(asker).claim.number as u16,
-            incarnation: self.incarnation,
-            calm_s: (now - mesh.calm_since()).as_secs().try_into().unwrap_or(u16::MAX),
+            incarnation: self.incarnation.wrapping_add((mesh.calm() >> u16::BITS) as u32),
+            calm: self.calm_readers.contains(asker).then_some(mesh.calm() as u16),
         }
     }
 
@@ -144,8 +157,7 @@ impl Askers {
                 self.copy_at = Some(now + COPY_EVERY);
             }
             if !names.is_empty() {
-                let receipts =
-                    Said::Receipts(self.giver(now, mesh, claims, key), None, names).to_vec();
+                let receipts = Said::Receipts(self.giver(mesh, claims, key), None, names).to_vec();
                 match request {
                     Some((request, _)) => mesh.reply(now, &request, &receipts),
                     None => mesh.send_message(now, key, &receipts),

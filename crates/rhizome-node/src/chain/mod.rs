@@ -43,6 +43,7 @@ use self::pages::Pages;
 use self::recall::Recall;
 pub use self::receipts::Confirmation;
 use self::receipts::{Call, MAX_WAITING, Receipts};
+use self::stability::{Calms, Moment};
 use self::unconfirmed::Unconfirmed;
 use self::wire::{CLOSED, DECLINED, Giver, History, KEPT, MAX_RUNS, Said};
 pub(crate) use self::witnesses::cannot_reach_its_witnesses;
@@ -95,7 +96,8 @@ pub(crate) struct Confirmer {
     confirmed: VecDeque<BlockName>,
     askers: Askers,
     /// When this process was first cleared to sign each of its newest heights. No receipt for those blocks is older.
-    cleared_at: BTreeMap<Height, Time>,
+    cleared_at: BTreeMap<Height, Moment>,
+    calms: Calms,
     /// See [`crate::Config::insists_on_copies`].
     pub(crate) insists_on_copies: bool,
 }
@@ -122,6 +124,7 @@ impl Confirmer {
             confirmed,
             askers: Askers::new(drawn as u32),
             cleared_at,
+            calms: Calms::default(),
             insists_on_copies: false,
         }
     }
@@ -223,7 +226,7 @@ impl Confirmer {
             mesh.knows_if_left_behind(now, height)
                 .map_err(|reason| PublishError::NotReady(reason.into()))?;
             self.recall.starts.handle_signing(height);
-            self.cleared_at.entry(height).or_insert(now);
+            self.cleared_at.entry(height).or_insert(self.calms.moment(mesh.calm()));
             if self.cleared_at.len() > MAX_WAITING {
                 self.cleared_at.pop_first();
             }
@@ -310,7 +313,8 @@ impl Confirmer {
             Some(Said::History(nonce, history)) => {
                 self.recall.handle_history(now, mesh, witnesses, (from, nonce, history))
             }
-            Some(Said::ReceiptsRequest(_, stamp, names)) => {
+            Some(Said::ReceiptsRequest(seeker, stamp, names)) => {
+                self.askers.handle_seeker(mesh, from, seeker);
                 let receipt = |name: BlockName| match mesh.vouched(name.height) {
                     _ if mesh.rules_out(name) => {
                         let hash = if mesh.has_stored(name) { KEPT } else { CLOSED };
@@ -332,7 +336,7 @@ impl Confirmer {
                     self.askers.handle_request(now, message, &later, !receipts.is_empty());
                 }
                 if !receipts.is_empty() {
-                    let giver = self.askers.giver(now, mesh, &self.claims, &from);
+                    let giver = self.askers.giver(mesh, &self.claims, &from);
                     mesh.reply(now, message, &Said::Receipts(giver, stamp, receipts).to_vec());
                 }
             }
@@ -368,12 +372,12 @@ impl Confirmer {
     }
 
     pub fn receipt(office: Digest, name: BlockName) -> Vec<u8> {
-        let giver = Giver { office, claim: 0, incarnation: 0, calm_s: u16::MAX };
+        let giver = Giver { office, claim: 0, incarnation: 0, calm: Some(0) };
         Said::Receipts(giver, None, vec![name]).to_vec()
     }
 
-    /// A time before which a block did not exist, if this process has signed it.
-    fn signed_after<B: Backend>(&self, mesh: &Mesh<B>, name: BlockName) -> Option<Time> {
+    /// A moment at which a block did not exist, if this process has signed it.
+    fn signed_after<B: Backend>(&self, mesh: &Mesh<B>, name: BlockName) -> Option<Moment> {
         let header = mesh.header(name.height).filter(|header| header.name() == name)?;
         let is_own = header.fields().producer == mesh.config().identity.key();
         self.cleared_at.get(&name.height).copied().filter(|_| is_own)
@@ -452,8 +456,16 @@ impl Confirmer {
             mesh.call_roll(now);
         }
         self.unconfirmed.handle_receipts(now, &self.witnesses, (from, office), &names);
+        let has_a_say = self.witnesses.has_a_say(&from);
+        let calm = has_a_say.then(|| self.calms.handle_receipt(from, giver)).flatten();
         for receipts in [&mut self.receipts, &mut self.unattended] {
-            receipts.handle_receipts(now, mesh, &self.witnesses, (from, giver, stamp), &names);
+            receipts.handle_receipts(
+                now,
+                mesh,
+                &self.witnesses,
+                (from, giver, calm, stamp),
+                &names,
+            );
         }
         self.end_waits(now, mesh);
     }
@@ -511,6 +523,7 @@ impl Confirmer {
         if !self.witnesses.are_of(mesh) {
             let old = std::mem::replace(&mut self.witnesses, Witnesses::of(mesh));
             self.recall.handle_roster(mesh);
+            self.calms.retain(|key| self.witnesses.has_a_say(key));
             if old.epoch() != self.witnesses.epoch() {
                 self.recall.handle_new_epoch();
             }

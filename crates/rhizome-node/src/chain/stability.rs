@@ -6,17 +6,20 @@
 //!
 //! Invariant: a quorum counts only on one [`Basis`], and either shows that every return meets a holder of the block.
 //! No receipt's standing depends on another node's word. So a liar can cost a round trip, and no more.
+//! Nor does it depend on a clock, which a hypervisor can stop. Only the order of events at the producer counts.
 //!
 //! `tests/receipts_model.rs` searches all orders of events, and `journal/stable-quorums.md` has the design.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-use rhizome_mesh::Time;
+use rhizome_mesh::PublicKey;
+
+use super::wire::Giver;
 
 /// Why some receipts would be a stable quorum.
 #[derive(Clone, Copy)]
 pub(super) enum Basis {
-    /// Their givers have been [calm](rhizome_mesh::Mesh::calm_since) since before the block was signed.
+    /// Their givers have been in one [calm](rhizome_mesh::Mesh::calm) since before the block was signed.
     Calm,
     /// Their givers all had the block as the producer sent the requests with this stamp. One process of each has said so
     /// before, and again in answer to those requests or later ones.
@@ -42,7 +45,50 @@ impl Tenure {
     }
 }
 
-/// Whether a node's `calm` began before a block was signed. The node's clock may run a sixteenth faster than this one.
-pub(super) fn is_calm(now: Time, calm: Duration, signed_after: Option<Time>) -> bool {
-    signed_after.is_some_and(|at| calm > (now - at) * 17 / 16)
+/// A moment at which a block did not exist yet.
+#[derive(Clone, Copy)]
+pub(super) struct Moment {
+    /// How many calms of others the producer had heard of.
+    heard: u64,
+    /// The producer's own calm.
+    pub own_calm: u64,
+}
+
+/// A giver's calm, by its place among all those that the producer has heard of.
+#[derive(Clone, Copy)]
+pub(super) struct Calm(u64);
+
+impl Calm {
+    pub fn began_before(self, moment: Moment) -> bool {
+        self.0 <= moment.heard
+    }
+}
+
+/// The calm in which each witness has given its last receipt.
+#[derive(Default)]
+pub(super) struct Calms {
+    heard: u64,
+    /// Each with the giver's incarnation and its number for the calm.
+    last: BTreeMap<PublicKey, ((u32, u16), Calm)>,
+}
+
+impl Calms {
+    pub fn moment(&self, own_calm: u64) -> Moment {
+        Moment { heard: self.heard, own_calm }
+    }
+
+    /// The calm in which a receipt was given, unless its giver names none.
+    pub fn handle_receipt(&mut self, from: PublicKey, giver: Giver) -> Option<Calm> {
+        let name = (giver.incarnation, giver.calm?);
+        if let Some(&(_, calm)) = self.last.get(&from).filter(|(known, _)| *known == name) {
+            return Some(calm);
+        }
+        self.heard += 1;
+        self.last.insert(from, (name, Calm(self.heard)));
+        Some(Calm(self.heard))
+    }
+
+    pub fn retain(&mut self, stays: impl Fn(&PublicKey) -> bool) {
+        self.last.retain(|key, _| stays(key));
+    }
 }

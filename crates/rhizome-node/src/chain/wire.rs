@@ -18,6 +18,8 @@ const PAGE: u8 = 5;
 const PAGE_READ: u8 = 6;
 const STAMPED_RECEIPTS: u8 = 7;
 const STAMPED_REQUEST: u8 = 8;
+const CALM_RECEIPTS: u8 = 9;
+const STAMPED_CALM_RECEIPTS: u8 = 10;
 
 /// The most blocks that one message names.
 pub const MAX_NAMES: usize = 16;
@@ -41,14 +43,22 @@ pub enum Said<'a> {
     /// The sender has synced these blocks, each as the one block of its height, unless the hash is [`DECLINED`],
     /// [`CLOSED`] or [`KEPT`]. The number is the stamp of the request, if that had one.
     Receipts(Giver, Option<u64>, Vec<BlockName>),
-    /// Asks for the receipts at the heights of these blocks. The digest is of the asker's epoch, and the number is a stamp.
-    ReceiptsRequest(Digest, Option<u64>, Vec<BlockName>),
+    /// Asks for the receipts at the heights of these blocks. The number is a stamp.
+    ReceiptsRequest(Seeker, Option<u64>, Vec<BlockName>),
     HistoryRequest(Nonce, Digest, SignedClaim),
     History(Nonce, History<'a>),
     /// The digest of all the sender's claims, and some of them.
     Page(Digest, Vec<(PublicKey, SignedClaim)>),
     /// The digest of all the sender's claims, once it has read a page.
     PageRead(Digest),
+}
+
+/// What a node says of itself as it asks for receipts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seeker {
+    pub epoch: Digest,
+    /// It reads receipts that name a [calm](Giver::calm), which release 0.6.0 ignores.
+    pub reads_calms: bool,
 }
 
 /// What a node says of itself with its receipts.
@@ -60,8 +70,8 @@ pub struct Giver {
     pub claim: u16,
     /// Drawn at each start.
     pub incarnation: u32,
-    /// For how many whole seconds the node has been [calm](rhizome_mesh::Mesh::calm_since), or the most that fit.
-    pub calm_s: u16,
+    /// The low bits of the number of the node's [calm](rhizome_mesh::Mesh::calm). The incarnation takes the carry.
+    pub calm: Option<u16>,
 }
 
 /// What a witness has delivered.
@@ -85,20 +95,22 @@ impl Said<'_> {
     pub fn parse(mut bytes: &[u8]) -> Option<Said<'_>> {
         let rest = &mut bytes;
         Some(match rest.try_get_u8().ok()? {
-            kind @ (RECEIPTS | STAMPED_RECEIPTS) => {
+            kind @ (RECEIPTS | STAMPED_RECEIPTS | CALM_RECEIPTS | STAMPED_CALM_RECEIPTS) => {
                 let giver = Giver {
                     office: take(rest)?,
                     claim: rest.try_get_u16().ok()?,
                     incarnation: rest.try_get_u32().ok()?,
-                    calm_s: rest.try_get_u16().ok()?,
+                    calm: Some(rest.try_get_u16().ok()?).filter(|_| kind >= CALM_RECEIPTS),
                 };
-                let stamp = (kind == STAMPED_RECEIPTS).then(|| rest.try_get_u64());
+                let is_stamped = matches!(kind, STAMPED_RECEIPTS | STAMPED_CALM_RECEIPTS);
+                let stamp = is_stamped.then(|| rest.try_get_u64());
                 Said::Receipts(giver, stamp.transpose().ok()?, parse_names(rest)?)
             }
             kind @ (RECEIPTS_REQUEST | STAMPED_REQUEST) => {
-                let (epoch, _padding) = (take(rest)?, take::<8>(rest)?);
+                let (epoch, [.., flags]) = (take(rest)?, take::<8>(rest)?);
+                let seeker = Seeker { epoch, reads_calms: flags & 1 != 0 };
                 let stamp = (kind == STAMPED_REQUEST).then(|| rest.try_get_u64());
-                Said::ReceiptsRequest(epoch, stamp.transpose().ok()?, parse_names(rest)?)
+                Said::ReceiptsRequest(seeker, stamp.transpose().ok()?, parse_names(rest)?)
             }
             HISTORY_REQUEST => {
                 Said::HistoryRequest(take(rest)?, take(rest)?, SignedClaim::parse(rest)?)
@@ -125,17 +137,23 @@ impl Said<'_> {
         let mut out = Vec::new();
         match self {
             Said::Receipts(giver, stamp, names) => {
-                out.put_u8(if stamp.is_some() { STAMPED_RECEIPTS } else { RECEIPTS });
+                out.put_u8(match (giver.calm, stamp) {
+                    (None, None) => RECEIPTS,
+                    (None, Some(_)) => STAMPED_RECEIPTS,
+                    (Some(_), None) => CALM_RECEIPTS,
+                    (Some(_), Some(_)) => STAMPED_CALM_RECEIPTS,
+                });
                 out.put_slice(&giver.office);
                 out.put_u16(giver.claim);
                 out.put_u32(giver.incarnation);
-                out.put_u16(giver.calm_s);
+                // Release 0.6.0 reads 0 as a calm that has only just begun, and asks again with a stamp.
+                out.put_u16(giver.calm.unwrap_or(0));
                 put_names(&mut out, *stamp, names);
             }
-            Said::ReceiptsRequest(epoch, stamp, names) => {
+            Said::ReceiptsRequest(seeker, stamp, names) => {
                 out.put_u8(if stamp.is_some() { STAMPED_REQUEST } else { RECEIPTS_REQUEST });
-                out.put_slice(epoch);
-                out.put_bytes(0, 8);
+                out.put_slice(&seeker.epoch);
+                out.put_u64(seeker.reads_calms.into());
                 put_names(&mut out, *stamp, names);
             }
             Said::HistoryRequest(nonce, epoch, claim) => {
@@ -195,7 +213,7 @@ fn put_names(out: &mut Vec<u8>, stamp: Option<u64>, names: &[BlockName]) {
 mod tests {
     use super::*;
 
-    const GIVER: Giver = Giver { office: [2; 16], claim: 6, incarnation: 8, calm_s: 10 };
+    const GIVER: Giver = Giver { office: [2; 16], claim: 6, incarnation: 8, calm: Some(10) };
 
     #[test]
     fn the_longest_answers_read_back_and_are_no_longer_than_their_questions() {
@@ -207,15 +225,18 @@ mod tests {
             runs: vec![4..=u64::MAX; MAX_RUNS],
             header: &[5; 384],
         };
-        let receipts = |stamp| {
+        let receipts = |stamp, reads_calms| {
+            let calm = GIVER.calm.filter(|_| reads_calms);
             [
-                Said::ReceiptsRequest([2; 16], stamp, names.clone()),
-                Said::Receipts(GIVER, stamp, names.clone()),
+                Said::ReceiptsRequest(Seeker { epoch: [2; 16], reads_calms }, stamp, names.clone()),
+                Said::Receipts(Giver { calm, ..GIVER }, stamp, names.clone()),
             ]
         };
         for pair in [
-            receipts(None),
-            receipts(Some(11)),
+            receipts(None, false),
+            receipts(None, true),
+            receipts(Some(11), false),
+            receipts(Some(11), true),
             [
                 Said::HistoryRequest([1; 16], [2; 16], SignedClaim::NONE),
                 Said::History([1; 16], history),
@@ -250,6 +271,7 @@ mod tests {
             &too_long[..20],
             &[],
             &[9],
+            &[11],
         ] {
             assert_eq!(Said::parse(bytes), None);
         }

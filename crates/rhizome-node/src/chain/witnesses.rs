@@ -99,6 +99,11 @@ impl Witnesses {
         self.set.contains(member)
     }
 
+    /// Whether a member's receipts count towards a confirmation's quorum.
+    pub fn has_a_say(&self, member: &PublicKey) -> bool {
+        self.set.contains(member) || self.polled.contains(member)
+    }
+
     /// The other members whose word is needed.
     pub fn others(&self) -> impl Iterator<Item = PublicKey> + Clone {
         let polled = self.polled.keys().filter(|key| !self.set.contains(key));

@@ -93,6 +93,13 @@ impl<H: Host> Driver<H> {
         }
     }
 
+    /// What a health check is told: whether the node is [ready](Self::readiness), and back in office if it is a witness.
+    /// The host's own waits leave the office out, since copying for it can take as long as the host stands still.
+    pub fn readiness_for_probes(&self) -> Result<(), NotReady> {
+        self.readiness()?;
+        self.mesh.has_resumed().map_err(NotReady::Mesh)
+    }
+
     /// How long blocks have taken.
     pub(crate) fn vitals(&self) -> &Vitals {
         self.dispatcher.vitals()

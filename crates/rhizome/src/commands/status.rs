@@ -23,7 +23,7 @@ const FEW_NEIGHBOURS: usize = 4;
 /// For this long, a twin, or a header that the roster does not allow, counts against the node's health.
 const RECENT_S: u64 = 60;
 
-/// Say whether a node is healthy, and who is to blame if not. Exits with 1 if it is not ready.
+/// Say whether a node is healthy, and who is to blame if not. Exits with 1 if it is not ready, or may lack a block that it has vouched for.
 #[derive(clap::Args)]
 pub struct Args {
     /// Print the node's own answers, as JSON.
@@ -59,7 +59,8 @@ pub fn run(Args { json, client }: Args) -> anyhow::Result<ExitCode> {
     let notes = [limits, narrow_paths(&peers.neighbours), host_notes(&status)].concat();
     // A node of another version still has a status.
     let limit = client.traces("/v1/trace").map(|traces| traces.limit_now());
-    let verdict = if status.ready { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+    let is_settled = status.ready && !witnesses::may_lack_confirmed_blocks(&status);
+    let verdict = if is_settled { ExitCode::SUCCESS } else { ExitCode::FAILURE };
     let out = &mut stdout();
     if json {
         writeln!(
@@ -138,6 +139,7 @@ fn lacks_links(status: &Status) -> bool {
 
 fn host_notes(status: &Status) -> Vec<String> {
     let mut notes = Vec::from_iter(status.mismatch.clone().filter(|_| !lacks_links(status)));
+    notes.extend(status.position_note.clone());
     let (broken, all) = (status.links_with_broken_offload, status.neighbours);
     if !status.offload {
         notes.push("segmentation offload is off or missing, which costs CPU".into());

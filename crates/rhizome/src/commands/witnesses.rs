@@ -51,6 +51,11 @@ pub fn problems(status: &Status) -> Vec<String> {
     problems
 }
 
+/// Whether a witness has yet to copy blocks that it may have vouched for. It can be ready all the same.
+pub fn may_lack_confirmed_blocks(status: &Status) -> bool {
+    status.epoch.as_ref().is_some_and(|epoch| epoch.blocks_to_copy > 0)
+}
+
 pub fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
     if status.finality == Finality::Host {
         return writeln!(out, "finality the host's");

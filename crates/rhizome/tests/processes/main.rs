@@ -60,5 +60,6 @@ mod succession;
 mod token;
 mod upgrade_at_once;
 mod upgrades;
+mod used_keys;
 mod view;
 mod without_epochs;

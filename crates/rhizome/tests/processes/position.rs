@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use rhizome_node::{Layout, Schedule, SlotClock, Standing};
 
 use crate::commands::text;
-use crate::network::{Network, Node, block, eventually};
+use crate::network::{Network, Node, block, eventually, rhizome};
 use crate::python::{lacks_python, script};
 
 /// Nodes 0 and 1 take turns, and keep four blocks. A `PUT` does not wait for copies.
@@ -136,4 +136,21 @@ fn a_follower_goes_on_when_the_validator_beside_one_of_its_pins_stops() {
     members[3].await_blocks([30]);
     eventually("the follower goes on", || (follower.block(30).status == 200).then_some(()));
     follower.await_blocks([30]);
+}
+
+#[test]
+fn trusted_producers_without_a_position_are_a_note_and_no_problem() {
+    let network = Network::laid_out(2, |layout| layout.nodes[1].producer = true);
+    for node in &network.nodes {
+        let path = node.files.config.with_file_name("roster.toml");
+        let roster = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(path, format!("positions = \"trusted\"\n{roster}")).unwrap();
+    }
+    let network = network.start();
+    network.spread([1]);
+    let mut status = rhizome(["status", "--json", "--config"]);
+    let health: serde_json::Value =
+        serde_json::from_str(&text(status.arg(&network.nodes[0].files.config))).unwrap();
+    let says_it = |list: &str| health[list].to_string().contains("no position");
+    assert!(says_it("notes") && !says_it("problems"), "{health}");
 }

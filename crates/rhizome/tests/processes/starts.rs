@@ -8,7 +8,7 @@ use rhizome_node::Schedule;
 use serde_json::json;
 
 use crate::membership::{laid_out, roster, start_with};
-use crate::network::{Network, Node, block, eventually, rhizome};
+use crate::network::{Network, Node, block, eventually, noise, rhizome};
 
 /// Block 2 reaches only node 1, which then goes down. The producer gets another disk, and other bytes for that height.
 fn assert_needs_the_word(has_backup: bool) {
@@ -119,4 +119,18 @@ fn a_producer_that_restarts_without_a_quorum_does_not_call_a_losers_bytes_signed
         "unconfirmed",
         "it calls bytes signed that it has not signed"
     );
+}
+
+/// The newest 64 blocks are small and come first, while the oldest takes seconds on the node's line.
+#[test]
+fn a_witness_with_an_empty_disk_passes_its_health_check_only_once_it_is_in_office() {
+    let mut network = Network::ready(4);
+    assert_eq!(network.nodes[0].publish(1, &noise(1, 2 << 20)).status, 201);
+    (2..=66).for_each(|height| assert_eq!(network.nodes[0].publish(height, b"small").status, 201));
+    let node = &mut network.nodes[3];
+    node.kill();
+    fs::remove_dir_all(&node.files.data_dir).unwrap();
+    node.start_as(node.command().arg("--downlink-mbit=4"));
+    node.await_ready();
+    assert_eq!(node.get("/v1/status").json()["epoch"]["is_in_office"], true);
 }
