@@ -138,7 +138,9 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [A pin's tallies](tallies.md) | current | |
 | [Keepers by stake](keepers-by-stake.md) | current | |
 | [Numbered starts](numbered-starts.md) | current | |
-| [Stable quorums, and final answers](stable-quorums.md) | current | |
+| [Stable quorums, and final answers](stable-quorums.md) | partly superseded | [calms without clocks](calms-without-clocks.md) |
+| [Calms without clocks](calms-without-clocks.md) | current | |
+| [A record beside the key](used-keys.md) | current | |
 | [A remote signer](signer.md) | current | |
 
 ## How does a node run?

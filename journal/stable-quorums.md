@@ -1,6 +1,7 @@
 # Stable quorums, and final answers
 
 **A producer counts receipts together only if no witness can have returned between them unseen. Where a node cannot tell, it says so with a final answer of its own.**
+[Calms without clocks](calms-without-clocks.md) has since replaced the comparison of durations.
 These are the cures of the wrong answers that ordinary faults still caused in 0.5.0. All runs here are simulated, unless they are called real.
 
 ## Receipts that outlive their disks

@@ -19,7 +19,11 @@
 - *A roll-back.* An earlier release would ignore the records and files by which this one has promised not to sign or vouch at some heights. It could then break those promises, and it cannot be changed any more.
   So the directory must shut it out. An empty directory at least counts as a lost disk, which the witnesses allow for.
 
-`a_quorum_that_starts_without_its_directories_forgets_no_confirmed_block` in `crates/rhizome-lab/tests/control_plane/foundings.rs` is expected to fail.
+**A record beside the key** cures the empty directories where it can be written. At its first block a node notes in `KEY.used` that its key has had one. With an empty disk, it then takes part in a founding only once all the witnesses have answered, as in a refounding, and so copies from any that has kept its disk.
+A confirmed block's holders are a quorum, so the keys without a record can never begin the chain alone. [The options](../used-keys.md) has the rest.
 
-**[Second reading for 0.6](../second-reading-0.6.md#the-sixteen-assumptions)** (model-labelled, by reading). The empty directories have a cure. The input from outside can default to the safe side: a witness founds a network only if its directory has a mark, which `rhizome init` or a flag writes and the first epoch uses up.
-An empty directory then waits, with or without a `genesis` line. The cost is one step for whoever starts a new network from a bare roster. If every holder is gone, or after a roll-back, nothing helps. Untried.
+**Tests.** `a_quorum_that_starts_without_its_directories_forgets_no_confirmed_block` in `crates/rhizome-lab/tests/control_plane/foundings.rs`, and `crates/rhizome/tests/processes/used_keys.rs`.
+
+**Cost.** Two syncs before a key's first delivery. To begin a network again with the same name and keys, all its witnesses must run, or the records must be deleted.
+
+**Still open** where the key's folder is read-only, as under the manual's unit and in its container, or is lost with the disk. Only the closed `genesis` line helps there. `nor_does_one_that_cannot_write_beside_its_keys` in `foundings.rs` is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `members_without_stake_that_name_another_epoch_stop_no_founding` in `crates/rhizome-lab/tests/control_plane/foundings.rs` is expected to fail.
 
 **Second reading** (model-labelled, by reading). The argument holds. The newcomers' roster, disks and answers are alike in both histories, and only an input from outside can part them, as a refounding does.
+
+**[A record beside the key](../used-keys.md) does not help.** It can show that a chain has begun, and never that none has. The newcomers' keys are new in both histories, so neither has a record.
