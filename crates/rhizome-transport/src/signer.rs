@@ -1,6 +1,6 @@
 //! Block-signing keys that are kept outside the transport.
 
-use rhizome_mesh::{BlockHash, Header};
+use rhizome_mesh::{BlockHash, Format, Header};
 
 use crate::PublishError;
 
@@ -17,6 +17,12 @@ pub trait Signer: Send + Sync + std::fmt::Debug {
     /// record is an old one.
     fn sign_for(&self, header: &Header, _asker: Asker) -> Result<[u8; 64], SignError> {
         self.sign(header)
+    }
+
+    /// Whether the signer takes headers of a format that is newer than the usual one. A signer of another release may not,
+    /// and blocks then keep an older format. The method runs on the same thread, every few seconds.
+    fn reads(&self, _format: Format) -> bool {
+        true
     }
 }
 

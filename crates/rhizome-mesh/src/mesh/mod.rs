@@ -199,6 +199,7 @@ impl<B: Backend> Mesh<B> {
             self.review_inquiries(now);
             self.review_searches(now);
             self.review_view(now);
+            self.review_format(now);
         }
         if self.multicast.begin_review(now) {
             let is_committing = self.commit_ahead(now);

@@ -1,10 +1,12 @@
 //! In which format a producer codes the block of each height.
 //!
 //! No relay can translate a format, since the producer signs the commitments. So a release reads a new format long before
-//! anybody writes it, and a producer switches only on its host's word.
+//! anybody writes it, and a producer switches only on its host's word. Members go back and rosters change after that, so
+//! the producer also writes a newer format only while those who need to are known to read it.
 
 use bytes::Bytes;
 use rhizome_codec::Format;
+use rhizome_link::Time;
 use rhizome_wire::names::Height;
 
 /// The share of the stake that must read a format before a producer switches to it unforced. The rest get no more blocks,
@@ -30,6 +32,18 @@ pub enum FormatError {
         /// The share that has reported that it reads it, from 0 to 1.
         share: f64,
     },
+    /// The witnesses that are known to read the format are no quorum, so no block in it would be confirmed.
+    #[error(
+        "the witnesses that are known to read format {} are no quorum, with {:.1} % of their stake; wait until more of them have upgraded",
+        format.number(),
+        (share * 1000.0).floor() / 10.0
+    )]
+    TooFewWitnesses {
+        /// The format that was asked for.
+        format: Format,
+        /// Their share of the witnesses' stake, from 0 to 1.
+        share: f64,
+    },
     /// The transport has stopped. A mesh never says so.
     #[error("the node has stopped")]
     Stopped,
@@ -44,11 +58,13 @@ pub struct FormatPlan {
     pub format: Format,
     /// The height of the last switch, or 1.
     pub from: Height,
+    /// The host wants these formats however few members read them.
+    pub is_forced: bool,
 }
 
 impl FormatPlan {
     pub(crate) fn always(format: Format) -> Self {
-        FormatPlan { before: format, format, from: Height(1) }
+        FormatPlan { before: format, format, from: Height(1), is_forced: false }
     }
 
     /// The format of a block that is begun at this height.
@@ -59,21 +75,49 @@ impl FormatPlan {
     /// The plan after a switch, when the chain has `reached` a height. An earlier switch beyond that is called off.
     pub(crate) fn switched(self, format: Format, from: Height, reached: Height) -> Self {
         let is_repeat = (format, from) == (self.format, self.from);
-        if is_repeat { self } else { FormatPlan { before: self.at(reached), format, from } }
+        if is_repeat {
+            self
+        } else {
+            FormatPlan { before: self.at(reached), format, from, is_forced: false }
+        }
     }
 
     /// For [`Recovered::formats`](crate::Recovered::formats).
     pub fn encode(self) -> Bytes {
-        [&[self.before.number(), self.format.number()][..], &self.from.0.to_le_bytes()]
-            .concat()
-            .into()
+        let numbers = [self.before.number(), self.format.number()];
+        [&numbers[..], &self.from.0.to_le_bytes(), &[self.is_forced.into()]].concat().into()
     }
 
     /// Nothing if a later release has saved a format that this one lacks.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let &[before, format, ref from @ ..] = bytes.first_chunk::<10>()?;
         let (before, format) = (Format::from_number(before)?, Format::from_number(format)?);
-        Some(FormatPlan { before, format, from: Height(u64::from_le_bytes(*from)) })
+        // Release 0.6.0 writes no such byte, and ignores it.
+        let is_forced = bytes.get(10) == Some(&1);
+        Some(FormatPlan { before, format, from: Height(u64::from_le_bytes(*from)), is_forced })
+    }
+}
+
+/// The host's plan, and how much of it others can read.
+pub(crate) struct Formats {
+    pub plan: FormatPlan,
+    /// The newest format that the members, the witnesses and any signer are known to read.
+    pub readable: Format,
+    /// The newest that the signer has said it reads.
+    pub signer_reads: Format,
+    pub review_at: Time,
+}
+
+impl Formats {
+    /// Whoever links with this release reads its `usual` format and the older ones.
+    pub fn new(saved: &[u8], usual: Format) -> Self {
+        let plan = FormatPlan::decode(saved).unwrap_or(FormatPlan::always(usual));
+        Formats { plan, readable: usual, signer_reads: usual, review_at: Time::ZERO }
+    }
+
+    /// The format of a block that is begun at this height now.
+    pub fn at(&self, height: Height) -> Format {
+        self.plan.at(height).min(self.readable)
     }
 }
 
@@ -113,7 +157,10 @@ mod tests {
         let plan = FormatPlan::always(Dense).switched(Compact, Height(u64::MAX), Height(7));
         let mut bytes = plan.encode().to_vec();
         assert_eq!(FormatPlan::decode(&bytes), Some(plan));
+        assert_eq!(FormatPlan::decode(&bytes[..10]), Some(plan));
         assert_eq!(FormatPlan::decode(&bytes[..9]), None);
+        let forced = FormatPlan { is_forced: true, ..plan };
+        assert_eq!(FormatPlan::decode(&forced.encode()), Some(forced));
         bytes[1] = 8;
         assert_eq!(FormatPlan::decode(&bytes), None);
     }

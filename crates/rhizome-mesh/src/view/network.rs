@@ -1,6 +1,6 @@
 //! What an operator sees of the members' reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -101,6 +101,12 @@ impl Reports {
     pub fn stake_that_reads(&self, format: u8) -> f64 {
         let readers = self.all().filter(|(_, report, ..)| report.reads(format));
         share(readers.map(|(member, ..)| self.weight(member)).sum(), self.total())
+    }
+
+    /// The members that read it.
+    pub(crate) fn readers(&self, format: u8) -> BTreeSet<PublicKey> {
+        let readers = self.all().filter(|(_, report, ..)| report.reads(format));
+        readers.map(|(_, report, ..)| report.key).collect()
     }
 
     /// How many members have no report here.

@@ -39,7 +39,7 @@ pub async fn put(State(context): Ctx, body: Body) -> Result<StatusCode, Refusal>
 }
 
 pub async fn get(State(context): Ctx) -> Result<Json<Value>, Refusal> {
-    let FormatPlan { before, format, from } = context.node.format().await?;
+    let FormatPlan { before, format, from, .. } = context.node.format().await?;
     Ok(Json(json!({
         "format": format.number(),
         "from_height": from.0,
@@ -52,7 +52,8 @@ impl From<FormatError> for Refusal {
     fn from(error: FormatError) -> Self {
         match error {
             FormatError::BadHeight => Self::new(StatusCode::BAD_REQUEST, "bad_height", error),
-            FormatError::TooFewReaders { share, .. } => {
+            FormatError::TooFewReaders { share, .. }
+            | FormatError::TooFewWitnesses { share, .. } => {
                 Self::new(StatusCode::CONFLICT, "too_few_readers", error).with("share", share)
             }
             FormatError::Stopped => Stopped.into(),

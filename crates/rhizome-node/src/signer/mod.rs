@@ -7,7 +7,7 @@ mod socket;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rhizome_mesh::{Header, Identity, Ristretto};
+use rhizome_mesh::{Format, Header, Identity, Ristretto};
 use tracing::{info, warn};
 
 pub use self::record::{RecordError, SignerRecord};
@@ -25,6 +25,10 @@ impl Signer for NodeSigner {
     fn sign(&self, header: &Header) -> Result<[u8; 64], SignError> {
         let asker = *self.asker.lock();
         self.signer.sign_for(header, asker)
+    }
+
+    fn reads(&self, format: Format) -> bool {
+        self.signer.reads(format)
     }
 }
 

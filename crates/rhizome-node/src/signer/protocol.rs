@@ -1,6 +1,6 @@
 //! What a node and its signer say: one line of JSON each way, on a connection of its own. `docs/protocol.md` has the format.
 
-use rhizome_mesh::{BlockHash, Header};
+use rhizome_mesh::{BlockHash, Format, Header};
 use serde::{Deserialize, Serialize};
 
 use crate::{Asker, SignError};
@@ -14,6 +14,13 @@ struct Request {
     sign: Vec<u8>,
     #[serde(default)]
     asker: Asker,
+}
+
+/// Asks whether the signer reads the format with this number. It answers with the same line if it does.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Reads {
+    reads: u8,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,6 +43,15 @@ pub fn read_request(line: &[u8]) -> Result<(Header, Asker), SignError> {
     request.and_then(parse).ok_or_else(|| {
         unavailable(r#"a request is {"sign": HEX}, with a header up to its signature"#)
     })
+}
+
+pub fn write_reads(format: Format) -> Vec<u8> {
+    line(&Reads { reads: format.number() })
+}
+
+/// The format in that question or its answer, if this release has it.
+pub fn read_reads(line: &[u8]) -> Option<Format> {
+    Format::from_number(serde_json::from_slice::<Reads>(line).ok()?.reads)
 }
 
 pub fn write_answer(outcome: Result<[u8; 64], SignError>) -> Vec<u8> {

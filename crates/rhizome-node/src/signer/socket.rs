@@ -8,7 +8,7 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 use std::{fmt, fs, thread};
 
-use rhizome_mesh::Header;
+use rhizome_mesh::{Format, Header};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketType};
 use serde::{Deserialize, Serialize};
@@ -89,10 +89,19 @@ impl Signer for SocketSigner {
             });
         protocol::read_answer(&answer.map_err(SignError::Unavailable)?)
     }
+
+    fn reads(&self, format: Format) -> bool {
+        let answer = self.ask(&protocol::write_reads(format));
+        answer.is_ok_and(|answer| protocol::read_reads(&answer) == Some(format))
+    }
 }
 
 fn answer(mut stream: UnixStream, signer: &dyn Signer) -> io::Result<()> {
-    let request = protocol::read_request(&read_line(&stream, Instant::now() + PATIENCE)?);
+    let line = read_line(&stream, Instant::now() + PATIENCE)?;
+    if let Some(format) = protocol::read_reads(&line).filter(|&format| signer.reads(format)) {
+        return stream.write_all(&protocol::write_reads(format));
+    }
+    let request = protocol::read_request(&line);
     stream.write_all(&protocol::write_answer(
         request.and_then(|(header, asker)| signer.sign_for(&header, asker)),
     ))

@@ -71,7 +71,7 @@ impl<H: Host> Bound<H> {
     pub fn start(self, host: H) -> Result<Transport<H>, StartError> {
         let (remote, Self { engine, mesh, socket, mailbox, workers, signer }) =
             (self.remote(), self);
-        let signing = Signing::start(&engine, signer)?;
+        let signing = Signing::start(&engine, signer, mesh.config().tuning.format)?;
         let driver = Driver::new(Arc::clone(&engine), mesh, host, signing, socket);
         remote.spawn("packets", move || driver.run(mailbox))?;
         for _ in 0..workers {

@@ -246,6 +246,7 @@ impl<H: Host> Driver<H> {
                     Message::Done(done) => self.mesh.handle_done(self.now(), done),
                     Message::Signed(done) => self.handle_signature(done),
                     Message::Unsigned(height, error) => self.handle_unsigned(height, error),
+                    Message::SignerReads(format) => self.mesh.set_signers_format(format),
                     Message::Resolved(peer, entry, addresses) => {
                         self.network.handle_resolved(&mut self.mesh, peer, &entry, addresses);
                     }

@@ -25,6 +25,7 @@ pub(crate) enum Message<D> {
     Done(Done<Ristretto>),
     Signed(Done<Ristretto>),
     Unsigned(Height, SignError),
+    SignerReads(rhizome_mesh::Format),
     /// What the names in a peer's entry stand for.
     Resolved(PeerId, MemberAddress, Addresses),
     Call(Call<D>),

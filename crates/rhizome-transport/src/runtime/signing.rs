@@ -1,12 +1,17 @@
 //! The thread that waits for a [`Signer`].
 
+use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
-use rhizome_mesh::Unsigned;
+use rhizome_mesh::{Format, Unsigned};
 
 use super::engine::{Engine, Message};
 use super::mailbox::Address;
 use crate::{SignError, Signer, StartError};
+
+/// A signer may be replaced by one of another release at any time.
+const ASK_FOR_FORMATS_EVERY: Duration = Duration::from_secs(2);
 
 /// The packet thread's way to the thread that waits for the signer. The mesh bounds the blocks that are being signed.
 pub(crate) struct Signing<D> {
@@ -20,11 +25,12 @@ impl<D: 'static> Signing<D> {
     pub fn start(
         engine: &Arc<Engine<D>>,
         signer: Option<Arc<dyn Signer>>,
+        usual: Format,
     ) -> Result<Self, StartError> {
         let packets = engine.packets.clone();
         let Some(signer) = signer else { return Ok(Self { packets, thread: None, error: None }) };
         let ((thread, blocks), answers) = (mpsc::channel(), packets.clone());
-        engine.spawn("signer", move || run(&*signer, &blocks, &answers))?;
+        engine.spawn("signer", move || run(&*signer, usual, &blocks, &answers))?;
         Ok(Self { packets, thread: Some(thread), error: None })
     }
 
@@ -41,10 +47,27 @@ impl<D: 'static> Signing<D> {
     }
 }
 
-fn run<D>(signer: &dyn Signer, blocks: &mpsc::Receiver<Unsigned>, packets: &Address<Message<D>>) {
+fn run<D>(
+    signer: &dyn Signer,
+    usual: Format,
+    blocks: &mpsc::Receiver<Unsigned>,
+    packets: &Address<Message<D>>,
+) {
     let false_signature =
         || SignError::Unavailable("its signature is not by the roster's key".into());
-    for block in blocks {
+    let mut ask_at = Instant::now();
+    loop {
+        if Instant::now() >= ask_at {
+            let mut newer = Format::ALL.into_iter().filter(|&format| format > usual);
+            let newest = newer.rfind(|&format| signer.reads(format)).unwrap_or(usual);
+            packets.send(Message::SignerReads(newest));
+            ask_at = Instant::now() + ASK_FOR_FORMATS_EVERY;
+        }
+        let block = match blocks.recv_timeout(ask_at.saturating_duration_since(Instant::now())) {
+            Ok(block) => block,
+            Err(RecvTimeoutError::Timeout) => continue,
+            Err(RecvTimeoutError::Disconnected) => return,
+        };
         let height = block.height();
         match block
             .run(|header| signer.sign(header))

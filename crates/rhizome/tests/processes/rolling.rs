@@ -223,13 +223,17 @@ fn a_new_format_is_refused_until_the_stake_reads_it_and_then_shuts_the_old_relea
     old.take_over(&mut network.nodes[0]);
     assert!(network.nodes[0].log().contains("a format that this one lacks"));
     network.spread([1]);
-    assert_eq!(switch(&network.nodes[0], usual, 1).status, 204);
 
     [0, 3].into_iter().for_each(|at| new.take_over(&mut network.nodes[at]));
+    assert_eq!(network.nodes[0].get("/v1/format").json()["format"], usual, "the switch is back");
     eventually("all are known to read it", || {
         (switch(&network.nodes[0], newer, 3).status == 204).then_some(())
     });
+    let logged = network.nodes[0].log().len();
     new.take_over(&mut network.nodes[0]);
+    eventually("it has counted the readers again", || {
+        network.nodes[0].log()[logged..].contains(&format!("readable={newer}")).then_some(())
+    });
     network.spread(2..=4);
     let formats = [1, 2, 3, 4].map(|height| format_of(&network.nodes[3], height));
     assert_eq!(formats, [usual, usual, newer, newer]);

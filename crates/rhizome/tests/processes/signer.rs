@@ -12,8 +12,8 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use rhizome_node::{
-    Block, BlockHash, Header, Height, Identity, Member, Roster, Schedule, SignError, Signer,
-    SignerKey, SocketSigner, write_key_file,
+    Block, BlockHash, Format, Header, Height, Identity, Member, Roster, Schedule, SignError,
+    Signer, SignerKey, SocketSigner, write_key_file,
 };
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -312,6 +312,18 @@ fn nor_does_it_after_a_cured_leap() {
         copy();
         network.spread([3]);
     });
+}
+
+#[test]
+fn a_signer_says_which_formats_it_reads() {
+    let (network, _) = laid_out(1, |_| ());
+    let home = Home::new(&network.nodes[0]);
+    let (running, path) = (home.start("signer", &["1"]), home.0.join("signer"));
+    assert!(ask(&path, r#"{"reads": 8}"#).contains("error"));
+    let signer = SocketSigner { path };
+    assert!(Format::ALL.into_iter().all(|format| signer.reads(format)));
+    drop(running);
+    assert!(!signer.reads(Format::Compact));
 }
 
 #[test]
