@@ -15,7 +15,9 @@ A producer of 0.6.0 is told of 0 seconds of calm, and a witness of 0.6.0 names n
 
 The number has 16 bits, and its carry goes into the incarnation. Otherwise a liar could bring an old number back with 65,536 requests.
 
-**The cost** is the one for which this option was first turned down. A process's first block takes a further round trip, and so does its first after a witness's start or a handover. Among thousands of producers in turn that can be most blocks.
-Asking all witnesses for their calms ahead of each turn would hide it, and was not built. A chain with few producers pays nothing while its witnesses run.
+At first a process heard of the calms only from the receipts for its first block. A burst of 100 first blocks at 30 % loss then had 89 confirmed in 1.5 s, where a simulated test demands all. So a producer now asks for them beside the rounds of its start.
+
+**The cost** is the one for which this option was first turned down. Each producer's first block after a witness's start or a handover takes a further round trip. Among thousands of producers in turn that can be most blocks.
+Asking all witnesses for their calms ahead of each turn would hide it, and was not built. A chain pays nothing while its witnesses run.
 
 `receipts_model.rs` already took "calm since before the block was signed" as exact. Now the code does too.

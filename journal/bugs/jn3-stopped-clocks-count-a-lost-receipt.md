@@ -10,4 +10,4 @@
 
 **Test.** `the_receipt_of_a_lost_disk_confirms_nothing_after_a_pause_that_no_clock_counts` in `crates/rhizome-lab/tests/control_plane/stable_quorums.rs`.
 
-**Cost.** One more round trip for the 201 of a process's first block, and of its first after a witness has started or a handover. Between 0.6.0 and a later release, every 201 takes that round trip. Deliveries do not wait for it.
+**Cost.** One more round trip for the 201 of each producer's first block after a witness has started, or after a handover. A producer's start sends each witness three more small requests. Between 0.6.0 and a later release, every 201 takes that round trip. Deliveries do not wait for it.

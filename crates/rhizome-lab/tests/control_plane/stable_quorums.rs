@@ -134,10 +134,8 @@ fn a_witness_that_keeps_returning_costs_each_block_one_round_trip() {
         }
         (net.now - began).as_millis()
     };
-    // The receipts for a process's first block tell it of the witnesses' calms.
-    let [first, calm] = [1, 2].map(|height| confirm(height, false));
-    assert!(first < calm + 260, "{first} ms, and then {calm}");
-    let stirred = (3..7).map(|height| confirm(height, true)).max().unwrap();
+    let calm = confirm(1, false);
+    let stirred = (2..6).map(|height| confirm(height, true)).max().unwrap();
     assert!((calm + 150..calm + 260).contains(&stirred), "{calm} ms, and then {stirred}");
 }
 

@@ -65,6 +65,8 @@ fn a_producer_that_was_running_when_it_was_cut_off_still_sends_to_its_own_side()
 #[test]
 fn a_wiped_producer_learns_its_highest_header_from_one_witness_that_is_no_neighbour() {
     let mut net = running(40);
+    // With records beside their keys, the emptied witnesses would wait for the last one's names.
+    net.nodes.iter_mut().for_each(|node| node.has_writable_key = false);
     chain(&mut net, 1..=3, 500, &[]);
     let far = (1..40).find(|node| !net.neighbours(0).contains(node)).unwrap();
     (0..40).filter(|&node| node != far).for_each(|node| net.wipe(node));

@@ -45,7 +45,7 @@ pub use self::receipts::Confirmation;
 use self::receipts::{Call, MAX_WAITING, Receipts};
 use self::stability::{Calms, Moment};
 use self::unconfirmed::Unconfirmed;
-use self::wire::{CLOSED, DECLINED, Giver, History, KEPT, MAX_RUNS, Said};
+use self::wire::{CLOSED, DECLINED, Giver, History, KEPT, MAX_RUNS, Said, Seeker};
 pub(crate) use self::witnesses::cannot_reach_its_witnesses;
 use self::witnesses::{Witnesses, office_of};
 use crate::store::{Ledger, Start};
@@ -311,7 +311,15 @@ impl Confirmer {
                 self.handle_receipts(now, mesh, (from, giver, stamp), names)
             }
             Some(Said::History(nonce, history)) => {
-                self.recall.handle_history(now, mesh, witnesses, (from, nonce, history))
+                let is_in_office = witnesses.are_in(history.office);
+                let is_awaited = self.recall.awaits(&from, witnesses);
+                self.recall.handle_history(now, mesh, witnesses, (from, nonce, history));
+                // The answer names the witness's calm, which spares the first blocks a second round.
+                if is_in_office && is_awaited {
+                    let seeker = Seeker { epoch: witnesses.epoch(), reads_calms: true };
+                    let request = Said::ReceiptsRequest(seeker, None, Vec::new());
+                    mesh.send_message(now, &from, &request.to_vec());
+                }
             }
             Some(Said::ReceiptsRequest(seeker, stamp, names)) => {
                 self.askers.handle_seeker(mesh, from, seeker);
@@ -335,7 +343,7 @@ impl Confirmer {
                 if !later.is_empty() {
                     self.askers.handle_request(now, message, &later, !receipts.is_empty());
                 }
-                if !receipts.is_empty() {
+                if !receipts.is_empty() || later.is_empty() {
                     let giver = self.askers.giver(mesh, &self.claims, &from);
                     mesh.reply(now, message, &Said::Receipts(giver, stamp, receipts).to_vec());
                 }

@@ -221,6 +221,11 @@ impl Recall {
         self.shown.values().map(SignedHeader::height).max().unwrap_or(Height::ZERO)
     }
 
+    /// Whether a witness has been asked, and has yet to answer.
+    pub fn awaits(&self, witness: &PublicKey, witnesses: &Witnesses) -> bool {
+        self.is_asking(witnesses) && witnesses.contains(witness) && !self.has_answered(witness)
+    }
+
     fn is_asking(&self, witnesses: &Witnesses) -> bool {
         (!self.is_over || self.starts.is_in_a_round()) && !witnesses.is_off
     }
