@@ -26,7 +26,7 @@ fn staked(stakes: [u64; 5]) -> Vec<Member> {
 
 fn format_of_next(net: &mut Net, height: u64) -> Format {
     assert_eq!(put(net, 0, height), Ok(()));
-    net.signed.last().unwrap().fields().geometry.format()
+    net.signed.last().expect("a block").fields().geometry.format()
 }
 
 #[test]

@@ -123,6 +123,7 @@ fn introduce_witnesses(world: &mut World<Hollow>) {
     let name = BlockName { height: Height::ZERO, hash: [1; 32].into() };
     let receipt = Chain::receipt(epoch(world), name);
     (0..2).for_each(|which| world.send(which, 0, &Frame::Message(&receipt).to_vec()));
+    world.settle();
 }
 
 /// Only the client still has the bytes, and it puts them again only once it has its answer.

@@ -7,6 +7,8 @@ use crate::{Disk, Fact, OpenError, Segment, Store};
 
 const LATER: u8 = 8;
 
+type Write<'a> = &'a dyn Fn(&Store) -> std::io::Result<()>;
+
 /// A block whose header has its height and the [`LATER`] format where every format has them.
 fn later(height: u64) -> TestBlock {
     let mut block = TestBlock::at(height);
@@ -23,7 +25,7 @@ fn whatever_binds_a_node_in_a_later_format_refuses_the_start_until_it_is_pruned(
     let (header, chunks) = (&block.header, [block.bytes.clone()]);
     let segment = Segment { height: 2, len: 100, signed: header.signed.clone() };
     let conflict = Fact::Conflicting(header.clone());
-    let writes: [(&str, &dyn Fn(&Store) -> std::io::Result<()>); 6] = [
+    let writes: [(&str, Write<'_>); 6] = [
         ("a delivery", &|store| block.deliver(store)),
         ("a signature", &|store| store.sign(header, &block.bytes)),
         ("an inherited block", &|store| store.inherit(header, &chunks, &[], 0)),

@@ -4,9 +4,10 @@ use std::num::NonZeroU64;
 use std::thread::sleep;
 use std::time::{Duration, UNIX_EPOCH};
 
-use rhizome_node::{Layout, Schedule, SlotClock, Standing};
+use rhizome_node::{Layout, Positions, Schedule, SlotClock, Standing};
 
 use crate::commands::text;
+use crate::membership::{laid_out, roster, start_with};
 use crate::network::{Network, Node, block, eventually, rhizome};
 use crate::python::{lacks_python, script};
 
@@ -140,13 +141,10 @@ fn a_follower_goes_on_when_the_validator_beside_one_of_its_pins_stops() {
 
 #[test]
 fn trusted_producers_without_a_position_are_a_note_and_no_problem() {
-    let network = Network::laid_out(2, |layout| layout.nodes[1].producer = true);
-    for node in &network.nodes {
-        let path = node.files.config.with_file_name("roster.toml");
-        let roster = std::fs::read_to_string(&path).unwrap();
-        std::fs::write(path, format!("positions = \"trusted\"\n{roster}")).unwrap();
-    }
-    let network = network.start();
+    let (mut network, members) = laid_out(2, |layout| layout.nodes[1].producer = true);
+    let trusted = roster(Schedule::Any, &members, &[0, 1]).with_positions(Positions::Trusted);
+    network.nodes.iter_mut().for_each(|node| start_with(node, &trusted));
+    network.nodes.iter().for_each(Node::await_ready);
     network.spread([1]);
     let mut status = rhizome(["status", "--json", "--config"]);
     let health: serde_json::Value =

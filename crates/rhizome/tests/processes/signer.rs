@@ -316,8 +316,7 @@ fn nor_does_it_after_a_cured_leap() {
 
 #[test]
 fn a_signer_says_which_formats_it_reads() {
-    let (network, _) = laid_out(1, |_| ());
-    let home = Home::new(&network.nodes[0]);
+    let (_network, _, home) = started(1, 1);
     let (running, path) = (home.start("signer", &["1"]), home.0.join("signer"));
     assert!(ask(&path, r#"{"reads": 8}"#).contains("error"));
     let signer = SocketSigner { path };
