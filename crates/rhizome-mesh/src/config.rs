@@ -23,6 +23,14 @@ pub const SPREADING_BLOCKS: usize = 32;
 pub const SMALL_WINDOW: usize = 64;
 /// No block is kept for its youth once the node has so many. That bounds memory, however small the blocks are.
 pub const MOST_YOUNG_BLOCKS: usize = 8192;
+/// Young blocks get the bytes of a window of blocks that are this large. So no load takes more disk by its young blocks
+/// than the target load takes without them.
+const TARGET_BLOCK_SIZE: u64 = 8 << 20;
+/// How many blocks may stay beyond a longer window. Two places are left free, so that the next blocks need not wait
+/// until the oldest is removed.
+pub const SPARE_FILES: usize = SPREADING_BLOCKS - 2;
+/// The inodes that young blocks leave free, for the files that are being written or removed.
+pub const FILES_LEFT_FREE: u64 = 1024;
 /// The most that a block's records and its file's last page take of a disk.
 pub const BYTES_BESIDE_A_BLOCK: u64 = 16 << 10;
 /// The places for blocks that came by hash. The only block of a height that has a header takes none.
@@ -31,6 +39,16 @@ pub const RIVAL_PLACES: usize = 32;
 /// The default of [`Config::retain_seconds`]: an absence of a minute, and the minute that catching up may take.
 pub fn default_retain_seconds(retain_blocks: usize) -> u32 {
     if retain_blocks < SMALL_WINDOW { 0 } else { 120 }
+}
+
+/// The most that a block of this length and its manifests take of a disk.
+pub fn bytes_with_manifests(block_len: usize) -> u64 {
+    block_len as u64 / 16 * 17
+}
+
+/// The bytes that young blocks leave free on a disk, for the blocks that are being written and for other programs.
+pub fn bytes_left_free(max_block_size: usize) -> u64 {
+    (4 * max_block_size as u64).max(256 << 20)
 }
 
 /// How many blocks that are not entered each producer may have, whatever the others do. The shares make
@@ -58,8 +76,8 @@ pub struct Config {
     pub downlink_mbit: Option<u32>,
     /// How many of the newest blocks it keeps, and fetches if it missed them.
     pub retain_blocks: usize,
-    /// It keeps and fetches older blocks too until they are this old, within the bytes of
-    /// [its usual blocks](Self::usual_blocks_kept). By default 120, or 0 if `retain_blocks` is under 64.
+    /// It keeps and fetches older blocks too until they are this old, within [a number](Self::most_young_blocks) and
+    /// [their bytes](Self::most_young_bytes). By default 120, or 0 if `retain_blocks` is under 64.
     pub retain_seconds: Option<u32>,
     /// How many neighbours must have told it their heights before it is synced.
     /// By default three, or half of fewer sources, under the roster and the pins in force.
@@ -134,14 +152,33 @@ impl Config {
         Duration::from_secs(self.retain_seconds.unwrap_or(default).into())
     }
 
-    /// The most blocks that are kept for their youth. Their own bytes fit those of the usual blocks.
+    /// The most blocks that are kept for their youth.
     pub fn most_young_blocks(&self) -> usize {
         if self.retain_for().is_zero() { 0 } else { MOST_YOUNG_BLOCKS }
     }
 
-    /// What the records and the last pages of those blocks may take beyond that.
-    pub fn most_bytes_beside_young_blocks(&self) -> u64 {
-        self.most_young_blocks() as u64 * BYTES_BESIDE_A_BLOCK
+    /// The most bytes of those blocks and the window together, with their manifests.
+    pub fn most_young_bytes(&self) -> u64 {
+        let of_largest =
+            self.most_young_blocks() as u64 * bytes_with_manifests(self.roster.max_block_size());
+        of_largest.min((self.retain_blocks + SPARE_FILES) as u64 * TARGET_BLOCK_SIZE)
+    }
+
+    /// By how much those bytes exceed a window of the largest blocks.
+    pub fn young_bytes_beyond_window(&self) -> u64 {
+        let window =
+            (self.retain_blocks + SPARE_FILES) as u64 * self.roster.max_block_size() as u64;
+        self.most_young_bytes().saturating_sub(window)
+    }
+
+    /// The disk that young blocks need beyond the [usual blocks](Self::usual_blocks_kept), and how much of that they leave free.
+    pub fn disk_for_young_blocks(&self) -> (u64, u64) {
+        if self.retain_for().is_zero() {
+            return (0, 0);
+        }
+        let beside = MOST_YOUNG_BLOCKS as u64 * BYTES_BESIDE_A_BLOCK;
+        let free = bytes_left_free(self.roster.max_block_size());
+        (self.young_bytes_beyond_window() + beside + free, free)
     }
 
     /// The most blocks of the largest size that a node keeps while its host keeps up with the chain.
@@ -149,7 +186,7 @@ impl Config {
         self.retain_blocks + SPREADING_BLOCKS
     }
 
-    /// Beyond the bytes of this many of the largest blocks, a block waits for the prunings that are under way.
+    /// Beyond this many blocks and the young ones, a block waits for the prunings that are under way.
     /// Several producers' blocks come early too.
     pub fn places_for_files(&self) -> usize {
         self.usual_blocks_kept() + if self.roster.producers().len() > 1 { EARLY_BLOCKS } else { 0 }

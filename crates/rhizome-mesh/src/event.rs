@@ -1,5 +1,8 @@
 //! What the mesh asks of the disk and tells the rest of the node.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use bytes::Bytes;
 use rhizome_link::Time;
 use rhizome_multicast::block::Block;
@@ -54,6 +57,8 @@ pub enum NoBlock {
 pub struct Recovered {
     /// Delivered blocks whose bytes are on disk.
     pub held: Vec<SignedHeader>,
+    /// How long ago each of those was stored. A block that has no age counts as stored just now.
+    pub ages: BTreeMap<Height, Duration>,
     /// Delivered blocks whose bytes are damaged or missing, to be fetched again.
     pub lost: Vec<SignedHeader>,
     /// Blocks that this node signed and has not delivered to itself, whose bytes are damaged or missing.

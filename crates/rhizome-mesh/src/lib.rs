@@ -79,7 +79,9 @@ pub use judge::{Admission, Judge};
 pub use leaders::leaders_as_records;
 pub use mesh::Mesh;
 pub use produce::{FormatError, FormatPlan, MAX_BEGUN, MIN_SHARE, StreamId};
-pub use report::{EpochStatus, LeadersError, MAX_LEADERS, NotReady, PublishError, Status};
+pub use report::{
+    EpochStatus, LeadersError, MAX_LEADERS, NotReady, PublishError, Status, YoungLimit,
+};
 pub use rhizome_codec::{Format, FreeRows, Kernel, KernelCeiling, prefetch, prepare_parity};
 pub use rhizome_link::{Offer, PeerId, Time};
 #[doc(hidden)]

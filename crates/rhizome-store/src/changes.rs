@@ -18,8 +18,15 @@ pub struct Changes<'a> {
 }
 
 impl Store {
-    /// Makes some changes durable. After an error, some of the first may have been recorded.
+    /// Makes some changes durable, and removes the files that they prune. After an error, some of the first may have
+    /// been recorded.
     pub fn record(&self, make: impl FnOnce(&mut Changes)) -> io::Result<()> {
+        self.record_leaving_files(make)?.into_iter().for_each(|height| self.discard(height));
+        Ok(())
+    }
+
+    /// The same, but returns the heights of those files, lowest first. The caller [discards](Self::discard) each.
+    pub fn record_leaving_files(&self, make: impl FnOnce(&mut Changes)) -> io::Result<Vec<u64>> {
         let mut released = Vec::new();
         let recorded = self.commit(|staged| {
             make(&mut Changes { staged, released: &mut released });
@@ -32,10 +39,9 @@ impl Store {
         recorded?;
         // A file goes only once the floor that has passed it is durable.
         let floor = self.ledger().floor();
-        let spent: Vec<_> = self.leftovers.lock().extract_if(..=floor, |_| true).collect();
-        spent.into_iter().for_each(|height| self.discard(height));
+        let spent = self.leftovers.lock().extract_if(..=floor, |_| true).collect();
         self.remove_spent_rivals();
-        Ok(())
+        Ok(spent)
     }
 
     /// Removes the files of a pruning for which the log has twice had no space, since the reserve has been taken or the file system

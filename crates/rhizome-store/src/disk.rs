@@ -62,6 +62,16 @@ pub trait Disk: Send + Sync {
         None
     }
 
+    /// How many more files it can take, if it tells.
+    fn free_files(&self) -> Option<u64> {
+        None
+    }
+
+    /// How long ago a file was last written, if the disk tells.
+    fn age(&self, _name: &str) -> Option<Duration> {
+        None
+    }
+
     /// The first `most` bytes of a file, or all if it has fewer.
     fn read(&self, name: &str, most: usize) -> io::Result<Vec<u8>> {
         self.read_parts(name, slice::from_ref(&(0..most)))
@@ -249,6 +259,16 @@ impl Disk for Directory {
         let space = rustix::fs::statvfs(self.names.path("")).ok()?;
         // Some file systems report no size at all.
         (space.f_blocks > 0).then(|| space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
+    fn free_files(&self) -> Option<u64> {
+        let space = rustix::fs::statvfs(self.names.path("")).ok()?;
+        // Some file systems make inodes as they need them.
+        (space.f_files > 0).then_some(space.f_favail)
+    }
+
+    fn age(&self, name: &str) -> Option<Duration> {
+        fs::metadata(self.names.path(name)).ok()?.modified().ok()?.elapsed().ok()
     }
 
     #[cfg(target_os = "linux")]

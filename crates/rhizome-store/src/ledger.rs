@@ -6,6 +6,7 @@ mod documents;
 mod signatures;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rhizome_mesh::{
@@ -41,6 +42,8 @@ pub struct Found {
     /// Delivered, with a file that is long enough. Reading them all would take seconds, so their
     /// bytes are checked when they are read.
     pub held: Vec<Header>,
+    /// How long ago each of those files was written, as far as the disk tells.
+    pub ages: BTreeMap<Height, Duration>,
     /// Delivered, with a file that is missing or short.
     pub lost: Vec<Header>,
     /// Inherited and not delivered, with a file that is missing or short.
@@ -173,6 +176,7 @@ impl Ledger {
         let unfinished = found.unfinished.into_iter();
         Recovered {
             held: found.held.iter().filter_map(parse).collect(),
+            ages: found.ages,
             lost: found.lost.iter().filter_map(parse).collect(),
             lost_signed,
             inherited: self.all_inherited().filter_map(parse).collect(),

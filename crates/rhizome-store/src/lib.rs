@@ -4,7 +4,7 @@
 //! deliveries.log, deliveries.mirror   what was delivered, missed, signed, disputed, pruned and cut off, and the last roster
 //! deliveries.counted                  a hint at how far both copies reach
 //! reserve                             space for rewriting the log on a full disk
-//! blocks/HEIGHT                       a block's bytes and manifests
+//! blocks/HEIGHT                       a block's bytes and manifests; the time of its last write gives the block's age
 //! blocks/HEIGHT-HASH                  the same for a block that was asked for by hash, or inherited
 //! blocks/HEIGHT-HASH.*                an unconfirmed block that is kept beside the window, or its mark
 //! evidence/PRODUCER-HEIGHT            a copy of two conflicting headers in the log
@@ -90,7 +90,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use rhizome_mesh::{BlockName, PublicKey};
+use rhizome_mesh::{BlockName, Height, PublicKey};
 use tokio::sync::watch;
 use tracing::{error, info, warn};
 
@@ -98,7 +98,7 @@ use self::blocks::{Draft, Drafts};
 pub use self::claims::MAX_CLAIMS_LEN;
 pub use self::crew::{Crew, Ending};
 use self::disk::NEW;
-pub use self::disk::{Directory, Disk, Writable, Written};
+pub use self::disk::{Directory, Disk, Writable, Written, is_full};
 pub use self::entry::{Cursor, CursorError, Delivery, Disputed, Entry, Gap};
 pub use self::given_roster::{Edition, GivenRoster, SaveError};
 use self::group_commit::{GroupCommit, Staged};
@@ -364,6 +364,8 @@ impl Store {
         (found.held, found.lost) = delivered.into_iter().partition(|header| {
             lengths.get(&header.height).is_some_and(|&len| len > header.size as u64)
         });
+        let age = |height| Some((Height(height), self.disk.age(&blocks::file_name(height))?));
+        found.ages = found.held.iter().filter_map(|header| age(header.height)).collect();
         let unread = found.held.iter().map(|header| (header.height, Condition::Unread));
         let lost = found.lost.iter().map(|header| (header.height, Condition::Damaged));
         self.unsound.lock().extend(unread.chain(lost));

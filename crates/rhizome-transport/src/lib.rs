@@ -53,7 +53,7 @@ pub use rhizome_mesh::{
     Judge, LeadersError, MAX_LEADERS, Member, MemberAddress, MemberChange, MemberFault, MemberName,
     MemberView, NameError, NetworkView, Openness, PeerStatus, Pin, Positions, PublicKey,
     ReportView, Roster, RosterDigest, RosterError, Schedule, SiftedEntry, SignedHeader, SignerKey,
-    SlotClock, Standing, WitnessSet,
+    SlotClock, Standing, WitnessSet, YoungLimit,
 };
 pub use rhizome_net::SmallBuffers;
 pub use rhizome_trace::Trace;

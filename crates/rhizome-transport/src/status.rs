@@ -69,6 +69,9 @@ pub struct Status {
     pub heights: Vec<(u64, u64)>,
     /// The lowest height that the node holds.
     pub oldest_height: Option<u64>,
+    /// What has made the node prune a block before its time, within the last `retain_seconds`.
+    #[serde(default)]
+    pub young_limit: Option<rhizome_mesh::YoungLimit>,
     /// The highest height that the node holds or has a signed header for. A leap that the roster disowns does not count.
     pub newest_height: Option<u64>,
     /// The position that the node goes by: its client's or clock's, or its neighbours' until that has
@@ -248,6 +251,7 @@ impl Status {
             last_epoch: driver.mesh.last_epoch().map(|epoch| epoch.number),
             unconfirmed_blocks: unconfirmed,
             unconfirmed_s: unconfirmed_since.map_or(0, seconds_since),
+            young_limit: driver.mesh.young_limit(),
             awaits_handover: driver.mesh.awaits_handover(),
             older_blocks_lacked: driver.mesh.older_blocks_lacked(),
             outdated,

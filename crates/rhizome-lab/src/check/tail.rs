@@ -1,5 +1,5 @@
 //! The blocks that nodes keep below the window while they are young. The limits are those of the manual's
-//! `retain_seconds`, on a disk that has room for twice as much. No record tells of a smaller one.
+//! `retain_seconds`, on a disk that has room for them. No record tells of a smaller one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,8 +10,8 @@ use crate::record::{Fact, Outcome, Record};
 const MOST_BLOCKS: usize = 8192;
 /// The tail has the bytes of a window and so many more blocks.
 const SPARE_BLOCKS: u64 = 30;
-/// Each of those is at most this large.
-const LARGEST_COUNTED: u64 = 8 << 20;
+/// Each of those counts as this large, whatever the roster's largest block is.
+const BLOCK_BYTES: u64 = 8 << 20;
 
 /// Which blocks are young, and have room.
 #[derive(Default)]
@@ -31,14 +31,13 @@ impl Tail {
     /// No node lists a block before its first call begins, so age and bytes are counted from then.
     pub(super) fn new(records: &[Record], window: &Retention) -> Self {
         let run = records.iter().find_map(|record| match record.fact {
-            Fact::Run { retain_blocks, retain_seconds, max_block_size, .. } => {
-                Some((retain_blocks as u64, u64::from(retain_seconds) * SECOND, max_block_size))
+            Fact::Run { retain_blocks, retain_seconds, .. } => {
+                Some((retain_blocks as u64, u64::from(retain_seconds) * SECOND))
             }
             _ => None,
         });
-        let Some((retain_blocks, keep_for @ 1.., largest)) = run else { return Self::default() };
-        let most_bytes =
-            retain_blocks.saturating_add(SPARE_BLOCKS).saturating_mul(largest.min(LARGEST_COUNTED));
+        let Some((retain_blocks, keep_for @ 1..)) = run else { return Self::default() };
+        let most_bytes = retain_blocks.saturating_add(SPARE_BLOCKS).saturating_mul(BLOCK_BYTES);
         let mut young_until = BTreeMap::new();
         let (mut fitting, mut bytes, mut crowded_out) = (BTreeSet::new(), 0, None);
         for &Record { at_us: at, ref fact } in records {

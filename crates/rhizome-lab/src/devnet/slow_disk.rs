@@ -23,6 +23,10 @@ impl<D: Disk> Disk for SlowSyncs<D> {
         self.0.uncache(name);
     }
 
+    fn age(&self, name: &str) -> Option<Duration> {
+        self.0.age(name)
+    }
+
     fn list(&self, dir: &str) -> io::Result<Vec<(String, u64)>> {
         self.0.list(dir)
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::{Rng, RngExt};
 use rhizome_mesh::{
-    Block, BlockName, CutOff, Origin, PublicKey, Rates, Recovered, SignedHeader, Span,
+    Block, BlockName, CutOff, Height, Origin, PublicKey, Rates, Recovered, SignedHeader, Span, Time,
 };
 use rhizome_node::Entry;
 use rhizome_node::sans_io::{
@@ -23,6 +23,8 @@ pub(super) struct Store {
     node: NodeId,
     ledger: Ledger,
     blocks: BTreeMap<BlockName, (Arc<Block>, Health)>,
+    /// When the file of each delivered block was last written.
+    written_at: BTreeMap<Height, Time>,
     /// The blocks that no pruning removes. A real store has only a few places for them.
     set_aside: Vec<BlockName>,
     /// The bytes of what is signed here and not yet delivered.
@@ -75,6 +77,7 @@ impl Store {
             node,
             ledger: Ledger::default(),
             blocks: BTreeMap::new(),
+            written_at: BTreeMap::new(),
             set_aside: Vec::new(),
             signed: BTreeMap::new(),
             segments: BTreeMap::new(),
@@ -107,7 +110,7 @@ impl Store {
     }
 
     /// What a starting node finds.
-    pub fn recover(&self) -> Recovered {
+    pub fn recover(&self, now: Time) -> Recovered {
         let delivered = self.ledger.heights().filter_map(|height| self.ledger.delivered(height));
         let (held, lost) = delivered.cloned().partition(|header: &Header| {
             self.blocks.get(&header.name()).is_some_and(|(_, health)| *health != Health::Damaged)
@@ -120,6 +123,7 @@ impl Store {
         let counts = |segment: &&Segment| self.ledger.is_unsigned(segment.height);
         self.ledger.recover(Found {
             held,
+            ages: self.written_at.iter().map(|(&height, &at)| (height, now - at)).collect(),
             lost,
             lost_inherited: self.lost_by_hash().collect(),
             unfinished,
@@ -207,6 +211,7 @@ impl Store {
     /// Applies a request that the disk has finished.
     pub fn carry_out<B: LabBackend>(
         &mut self,
+        now: Time,
         request: Request,
         world: &World<B>,
     ) -> Option<Report> {
@@ -230,6 +235,7 @@ impl Store {
             }
             Write::Deliver(block) => {
                 let height = block.header.height();
+                self.written_at.insert(height, now);
                 return Some(Report::Stored {
                     height: height.0,
                     stored: self.deliver(world.share(block)),
@@ -342,6 +348,7 @@ impl Store {
     fn remove_spent(&mut self) {
         let is_kept = |name| self.ledger.find(name).or(self.ledger.inherited(name)).is_some();
         self.blocks.retain(|name, _| is_kept(*name) || self.set_aside.contains(name));
+        self.written_at = self.written_at.split_off(&Height(self.ledger.floor()));
     }
 
     pub fn record_confirmed(&mut self, name: BlockName) {

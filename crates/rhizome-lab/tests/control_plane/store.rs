@@ -74,7 +74,7 @@ impl Records for Witness<'_> {
 
 impl Store {
     /// What a start finds on a disk.
-    pub fn open(&mut self, disk: &Disk) -> Recovered {
+    pub fn open(&mut self, now: Time, disk: &Disk) -> Recovered {
         let (held, lost): (Vec<_>, Vec<_>) =
             delivered(&disk.ledger).cloned().partition(|header| disk.has_file(header.name()));
         let inherited =
@@ -92,6 +92,7 @@ impl Store {
         let unfinished = disk.unfinished.values();
         disk.ledger.recover(Found {
             held,
+            ages: disk.ages(now),
             lost,
             lost_inherited: inherited()
                 .map(Header::name)
@@ -331,6 +332,11 @@ impl Process<'_> {
 }
 
 impl Disk {
+    /// How long ago each block was stored.
+    pub fn ages(&self, now: Time) -> BTreeMap<Height, Duration> {
+        self.delivered.iter().map(|(&height, &at)| (Height(height), now - at)).collect()
+    }
+
     /// Whether this very block's bytes are here, in whichever file.
     pub fn has_file(&self, name: BlockName) -> bool {
         let signed = self.unfinished.get(&name.height.0);

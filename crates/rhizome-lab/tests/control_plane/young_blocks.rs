@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
-use rhizome_mesh::{Admission, Header, Height, Positions, Roster};
+use rhizome_mesh::{Admission, Header, Height, Positions, Roster, YoungLimit};
 
 use crate::net::{Net, TURNS, bytes, members, roster};
 use crate::{chain, range};
@@ -174,22 +174,23 @@ fn a_node_that_was_away_for_longer_reports_its_gap_at_once() {
 }
 
 #[test]
-fn young_blocks_stay_within_the_bytes_of_the_window_and_its_slack() {
+fn young_blocks_stay_within_the_bytes_of_a_window_of_8_mib_blocks_and_its_slack() {
     const LARGEST: usize = 256 << 10;
     let small = Roster::new("control", 1500, LARGEST, TURNS, members(3, 1)).expect("a roster");
-    let (mut net, mut most_blocks) = (started(3, small), 0);
-    for height in 1..=1200 {
-        let size = if (601..=900).contains(&height) { LARGEST } else { 30_000 };
-        assert_eq!(net.publish(0, height, bytes(height, size, 0)), Ok(()));
-        net.run(40);
+    let mut net = Net::new(3, small);
+    for config in net.nodes.iter_mut().map(|node| &mut node.config) {
+        (config.retain_blocks, config.retain_seconds) = (8, Some(120));
+    }
+    net.start_all();
+    for height in 1..=1300 {
+        assert_eq!(net.publish(0, height, bytes(height, LARGEST, 0)), Ok(()));
+        net.run(60);
         for disk in net.nodes.iter().map(|node| &node.disk) {
-            let kept: usize = disk.blocks.values().map(|block| block.header.block_len()).sum();
-            assert!(kept <= 160 * LARGEST, "{kept} bytes at {height}");
-            assert!(disk.floor <= height.saturating_sub(128));
-            most_blocks = most_blocks.max(disk.blocks.len());
+            assert!(disk.blocks.len() * LARGEST <= 38 * (8 << 20), "at {height}");
+            assert!(disk.floor <= height.saturating_sub(1140), "{} at {height}", disk.floor);
         }
     }
-    assert!(most_blocks >= 600, "at most {most_blocks} blocks were kept");
+    assert_eq!(net.mesh(2).young_limit(), Some(YoungLimit::Bytes));
 }
 
 /// How many blocks node 2 keeps, and how many entries it looks at for each of the last 200.

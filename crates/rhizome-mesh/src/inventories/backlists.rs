@@ -85,6 +85,11 @@ impl Backlists {
         self.heard.get(slot).is_some_and(|pages| find(&pages.heights, height) == Some(true))
     }
 
+    /// The slots of all neighbours and followers.
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.heard.iter().map(|(slot, _)| slot)
+    }
+
     /// The heights that a neighbour's pages list, highest first, each with whether it is held.
     pub fn heights(&self, slot: Slot) -> &[(Height, bool)] {
         self.heard.get(slot).map_or(&[], |pages| &pages.heights)

@@ -293,11 +293,6 @@ impl<B: Backend> Mesh<B> {
         self.table.visits.get()
     }
 
-    /// Beyond this many files, a block should wait for the prunings that are under way.
-    pub fn places_for_files(&self) -> usize {
-        self.table.places_for_files(self.config.places_for_files())
-    }
-
     /// Whether this height has left the window, so that no block is ever taken for it again.
     pub fn is_closed(&self, height: Height) -> bool {
         height <= self.table.floor()

@@ -71,10 +71,25 @@ impl<B: Backend> Mesh<B> {
         self.multicast.set_flow(cores);
     }
 
-    /// Says how many bytes are free where the host stores blocks. Young blocks below the window then leave half of the
-    /// room that there is for blocks.
+    /// Says how many bytes are free where the host stores blocks, after each write of one. Young blocks below the window
+    /// leave some of them free, and give way to a shortage once it has lasted for a minute.
     pub fn set_free_disk(&mut self, bytes: u64) {
         self.table.set_free_disk(bytes);
+    }
+
+    /// The same for the number of files that the disk can still take.
+    pub fn set_free_files(&mut self, files: u64) {
+        self.table.set_free_files(files);
+    }
+
+    /// Says that a write of a block has found no room. If that goes on although the disk has some, it is taken for a quota.
+    pub fn handle_disk_full(&mut self) {
+        self.table.handle_disk_full();
+    }
+
+    /// The limit that has pushed a young block out within the last [`retain_for`](crate::Config::retain_for), if any.
+    pub fn young_limit(&self) -> Option<crate::YoungLimit> {
+        self.table.young_limit()
     }
 
     /// Starts to look out for another process with this node's key. `process` is random and new at every start.

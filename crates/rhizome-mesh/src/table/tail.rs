@@ -10,8 +10,9 @@
 //!
 //! Invariants:
 //! - The tail only holds the floor back. Without it, or once it has no room, the window alone decides.
-//! - The tail stays only while all blocks up to the position fit its [`Limits`], whether or not the node has them yet.
-//! - Age is by this process's monotonic clock, from a header's listing. So a restart makes blocks younger, never older.
+//! - The tail stays only while all blocks up to the position fit its number and bytes, whether or not the node has them
+//!   yet, and while those that it has stored fit its [space](super::space).
+//! - Within those limits, [`youth`](super::youth) decides which blocks stay.
 //! - Blocks in the tail take no [places](retention::Room), so one that is not entered may come late only if most
 //!   neighbours offer it.
 
@@ -19,59 +20,61 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rhizome_link::Time;
+use rhizome_multicast::slot::Slot;
 use rhizome_wire::names::Height;
 
-use super::retention::{self, SPARE_FILES};
+use super::retention;
+use super::space::{Amount, Space};
+use super::youth::Youth;
 use super::{Entry, Table, keys};
-use crate::config::{BYTES_BESIDE_A_BLOCK, Config, MOST_YOUNG_BLOCKS};
+use crate::config::{Config, MOST_YOUNG_BLOCKS, SPREADING_BLOCKS};
 use crate::inventories::Inventories;
+use crate::report::YoungLimit;
 
-/// Young blocks get the bytes of a window of blocks that are at most this large. So no load takes more disk by the
-/// tail than the target load takes without it.
-const LARGEST_COUNTED: usize = 8 << 20;
 /// A returning node asks for no more of the tail's headers while it lacks so many of its blocks. Each block that is
 /// lacking costs time at every fetch.
 const MOST_LACKING: usize = 256;
 
-#[derive(Default)]
 pub(super) struct Tail {
     /// How long a block is young.
     keep_for: Duration,
+    /// The bytes that the tail and the window may take together.
+    most_bytes: u64,
+    youth: Youth,
+    space: Space,
     /// The lowest height that the tail kept at the last review, if it kept any.
     kept_from: Option<Height>,
     reviewed_at: Time,
+    /// The limit that last pushed a young block out, and when.
+    limited: Option<(YoungLimit, Time)>,
     /// The heights up to the position or the edge whose headers wait in the gate, and whose blocks most neighbours offer.
     attested: BTreeSet<Height>,
-    /// How many of the blocks that the start found fit the [`Limits`].
+    /// How many of the blocks that the start found fit the tail's number and bytes.
     pub found: usize,
-    /// What the blocks and the disk's free space came to, when the host last told.
-    disk_bytes: Option<u64>,
-}
-
-/// What the tail and the window may take together.
-struct Limits {
-    /// For the blocks and their manifests. [`MOST_YOUNG_BLOCKS`] bounds what lies beside those, so that a small
-    /// `max_block_size` does not shorten the tail.
-    bytes: u64,
-    /// For all of it.
-    disk_bytes: u64,
-}
-
-impl Limits {
-    fn admit(&self, blocks: usize, bytes: u64) -> bool {
-        blocks <= MOST_YOUNG_BLOCKS
-            && bytes <= self.bytes
-            && on_disk(blocks, bytes) <= self.disk_bytes
-    }
-}
-
-fn on_disk(blocks: usize, bytes: u64) -> u64 {
-    bytes + blocks as u64 * BYTES_BESIDE_A_BLOCK
 }
 
 impl Tail {
-    pub fn new(config: &Config) -> Tail {
-        Tail { keep_for: config.retain_for(), ..Tail::default() }
+    pub fn new(now: Time, config: &Config) -> Tail {
+        Tail {
+            keep_for: config.retain_for(),
+            most_bytes: config.most_young_bytes(),
+            youth: Youth::lasting(config.retain_for()),
+            space: Space::new(config.roster.max_block_size()),
+            kept_from: None,
+            reviewed_at: now,
+            limited: None,
+            attested: BTreeSet::new(),
+            found: 0,
+        }
+    }
+
+    /// The limit that these blocks are over, on any disk.
+    fn exceeded_by(&self, all: Amount) -> Option<YoungLimit> {
+        if all.blocks > MOST_YOUNG_BLOCKS {
+            Some(YoungLimit::Blocks)
+        } else {
+            (all.bytes > self.most_bytes).then_some(YoungLimit::Bytes)
+        }
     }
 }
 
@@ -83,8 +86,28 @@ impl Table {
 
     /// See [`Mesh::set_free_disk`](crate::Mesh::set_free_disk).
     pub fn set_free_disk(&mut self, bytes: u64) {
-        let taken = on_disk(self.entries.len(), self.entries.bytes());
-        self.tail.disk_bytes = Some(bytes.saturating_add(taken));
+        self.tail.space.record_free_bytes(self.tail.reviewed_at, bytes, self.stored_amount());
+    }
+
+    /// See [`Mesh::set_free_files`](crate::Mesh::set_free_files).
+    pub fn set_free_files(&mut self, files: u64) {
+        self.tail.space.record_free_files(self.tail.reviewed_at, files, self.stored_amount());
+    }
+
+    /// See [`Mesh::handle_disk_full`](crate::Mesh::handle_disk_full).
+    pub fn handle_disk_full(&mut self) {
+        self.tail.space.record_refusal(self.tail.reviewed_at, self.stored_amount());
+    }
+
+    /// See [`Mesh::young_limit`](crate::Mesh::young_limit).
+    pub fn young_limit(&self) -> Option<YoungLimit> {
+        let Tail { limited, reviewed_at, keep_for, .. } = self.tail;
+        limited.filter(|&(_, at)| reviewed_at - at < keep_for).map(|(limit, _)| limit)
+    }
+
+    /// A neighbour has left its slot.
+    pub fn leave(&mut self, slot: Slot) {
+        self.tail.youth.leave(slot);
     }
 
     /// Every height up to this one is in the tail, or is closed.
@@ -119,20 +142,12 @@ impl Table {
     }
 
     pub(super) fn count_found(&mut self) {
-        let (limits, mut bytes) = (self.limits(), 0);
+        let mut bytes = 0;
         let fitting = self.entries.values().zip(1..).take_while(|&(entry, blocks)| {
             bytes += entry.disk_bytes();
-            limits.admit(blocks, bytes)
+            self.tail.exceeded_by(Amount { blocks, bytes }).is_none()
         });
         self.tail.found = if self.keeps_by_time() { fitting.count() } else { 0 };
-    }
-
-    /// How many files fit the bytes of so many of the `largest` blocks, if each that is not listed is of the largest.
-    pub fn places_for_files(&self, largest: usize) -> usize {
-        let size = self.roster.max_block_size() as u64;
-        let free = (largest as u64 * size).checked_sub(self.entries.bytes());
-        let free = free.filter(|_| self.keeps_by_time());
-        free.map_or(largest, |free| largest.max(self.entries.len() + (free / size) as usize))
     }
 
     /// Takes in the heights whose headers wait in the gate. Returns whether one more of them may enter the tail.
@@ -173,6 +188,7 @@ impl Table {
         window: Height,
         inventories: &Inventories,
     ) -> Height {
+        self.tail.reviewed_at = now;
         if !self.keeps_by_time() {
             return window;
         }
@@ -180,7 +196,7 @@ impl Table {
             self.wake_all();
         }
         // Witnessed blocks stay until the witnesses' own tails have passed them, and must not hold their places so long.
-        let has_room = self.limits().admit(self.entries.len(), self.entries.bytes());
+        let has_room = self.exceeded_by(self.listed_amount(), self.stored_amount()).is_none();
         let edge = self
             .witnessed_window()
             .filter(|_| has_room)
@@ -197,7 +213,6 @@ impl Table {
             let is_guarded = is_guarding && entry.header.fields().producer == me;
             entry.is_at_rest() && (entry.is_released || !is_guarded)
         });
-        self.tail.reviewed_at = now;
         self.tail.kept_from = self.oldest_young(now, window, inventories);
         window.min(self.young_from())
     }
@@ -207,55 +222,72 @@ impl Table {
         self.skips.all_promised.take();
     }
 
-    /// The lowest height up to the `window`'s that is young, and above which all blocks fit the [`Limits`].
-    fn oldest_young(&self, now: Time, window: Height, inventories: &Inventories) -> Option<Height> {
-        let (limits, ceiling) = (self.limits(), retention::ceiling(self));
-        let (mut blocks, mut bytes) = (self.entries.len(), self.entries.bytes());
-        let above = self.entries.values().rev().take_while(|entry| entry.height() > ceiling);
-        for entry in above {
-            (blocks, bytes) = (blocks - 1, bytes - entry.disk_bytes());
-        }
-        let mut passed = self.floor;
-        for (&(height, _), entry) in self.entries.range(keys(Height::ZERO..=window.min(ceiling))) {
-            if limits.admit(blocks, bytes) && entry.is_listed() {
-                // A block whose header has yet to come is as young as the next.
-                let previous = self.signed_previous(entry);
-                let is_young = |height| self.is_young(now, entry, height, inventories);
-                if previous > passed && is_young(previous) {
-                    return Some(previous);
-                } else if is_young(height) {
-                    return Some(height);
-                }
-            }
-            (blocks, bytes) = (blocks - 1, bytes - entry.disk_bytes());
-            passed = if entry.is_listed() { height } else { passed };
-        }
-        None
-    }
-
-    /// Whether the block at a height is young, going by its own entry or the next.
-    fn is_young(
-        &self,
+    /// The lowest height up to the `window`'s that [`Youth`] keeps, and above which all blocks fit the limits.
+    fn oldest_young(
+        &mut self,
         now: Time,
-        entry: &Entry,
-        height: Height,
+        window: Height,
         inventories: &Inventories,
-    ) -> bool {
-        let is_listed = entry.height() == height;
-        if now - entry.listed_at >= self.tail.keep_for {
-            // Neighbours may keep blocks for longer, and then catching up has no deadline.
-            let is_lacking = !is_listed || entry.is_lacking() && !entry.is_spoilt();
-            return is_lacking && inventories.do_most_offer(height);
+    ) -> Option<Height> {
+        let ceiling = retention::ceiling(self);
+        let (mut all, mut stored) = (self.listed_amount(), self.stored_amount());
+        let pass = |entry: &Entry, all: &mut Amount, stored: &mut Amount| {
+            all.remove(entry.disk_bytes());
+            if entry.is_stored() {
+                stored.remove(entry.disk_bytes());
+            }
+        };
+        for entry in self.entries.values().rev().take_while(|entry| entry.height() > ceiling) {
+            pass(entry, &mut all, &mut stored);
         }
-        // A block that was missed or found on disk is older than its entry, and only the neighbours show by how much.
-        (is_listed && !entry.was_missed) || !inventories.have_most_pruned(height)
+        let mut youth = std::mem::take(&mut self.tail.youth);
+        let (mut passed, mut oldest, mut limited) = (self.floor, None, None);
+        for (&(height, _), entry) in self.entries.range(keys(Height::ZERO..=window.min(ceiling))) {
+            if entry.is_listed() {
+                let limit = self.exceeded_by(all, stored);
+                // Closing a height that has no file frees space only by the blocks above it, of which a window stays.
+                let may_stay_open = limit.is_none()
+                    || self.tail.exceeded_by(all).is_none()
+                        && stored.blocks <= self.retain + SPREADING_BLOCKS;
+                let previous = self.signed_previous(entry);
+                let hole = || passed.plus(1)..=previous;
+                if previous > passed
+                    && may_stay_open
+                    && (youth.may_be_young(now, (hole(), entry), inventories)
+                        || youth.awaits_offer(now, hole(), inventories))
+                {
+                    oldest = Some(previous);
+                    break;
+                }
+                let is_young = youth.is_young(now, entry, inventories);
+                let fits = if entry.is_stored() { limit.is_none() } else { may_stay_open };
+                if fits && (is_young || youth.awaits(now, entry, inventories)) {
+                    oldest = Some(height);
+                    break;
+                }
+                limited = limited.or(limit.filter(|_| is_young && height < window));
+                passed = height;
+            }
+            pass(entry, &mut all, &mut stored);
+        }
+        self.tail.youth = youth;
+        self.tail.limited = limited.map(|limit| (limit, now)).or(self.tail.limited);
+        oldest
     }
 
-    fn limits(&self) -> Limits {
-        let largest = self.roster.max_block_size().min(LARGEST_COUNTED);
-        let bytes = ((self.retain + SPARE_FILES) * largest) as u64;
-        // A disk that was chosen for a window of small blocks must not fill up for the tail's sake.
-        let half_of_disk = self.tail.disk_bytes.map_or(u64::MAX, |disk| disk / 2);
-        Limits { bytes, disk_bytes: half_of_disk }
+    /// The limit that `all` these blocks are over, of which some are `stored`.
+    fn exceeded_by(&self, all: Amount, stored: Amount) -> Option<YoungLimit> {
+        self.tail.exceeded_by(all).or(self.tail.space.exceeded_by(self.tail.reviewed_at, stored))
+    }
+
+    fn listed_amount(&self) -> Amount {
+        Amount { blocks: self.entries.len(), bytes: self.entries.bytes() }
+    }
+
+    fn stored_amount(&self) -> Amount {
+        let mut stored = self.listed_amount();
+        let unstored = self.entries.working().filter(|entry| !entry.is_stored());
+        unstored.for_each(|entry| stored.remove(entry.disk_bytes()));
+        stored
     }
 }

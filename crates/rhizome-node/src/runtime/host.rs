@@ -345,7 +345,7 @@ impl Host for NodeHost {
         self.alarms.retain(|(at, alarm)| now < *at && !alarm.is_closed());
         self.beginnings.handle_timeout(now, mesh);
         self.room_to_abandon = mesh.config().room_to_abandon();
-        self.shared.notes.places.set_most(mesh.places_for_files());
+        self.shared.notes.places.set_bounds(mesh.config());
         self.checks.handle_timeout(now, mesh, &self.shared);
         self.denials.handle_timeout(now, mesh);
         self.objection.review(mesh, &self.shared);

@@ -1,11 +1,12 @@
-//! Keeps the window's files within their bound, however slow the disk is.
+//! Keeps the blocks' files within their number and bytes, however slow the disk is.
 //!
 //! The mesh prunes before it opens a block, but a file goes only once its pruning is synced. So a block that finds
 //! every place taken waits for the prunings that are under way. With none, the mesh has a reason to keep more.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use parking_lot::{Condvar, Mutex};
+use rhizome_mesh::Config;
 
 /// Other blocks may take the places that come free. A fast chain always has a pruning under way, so the waits must end.
 const MAX_WAITS: usize = 4;
@@ -18,50 +19,73 @@ pub struct Places {
 
 #[derive(Default)]
 struct State {
-    most: usize,
-    /// The heights that may have files.
-    taken: BTreeSet<u64>,
+    most_files: usize,
+    most_bytes: u64,
+    max_block_size: usize,
+    /// The heights that may have files, each with the length of its block.
+    taken: BTreeMap<u64, usize>,
+    /// The sum of those lengths.
+    bytes: u64,
     /// The highest height that is to be pruned, and the highest whose pruning has succeeded or failed.
     due: u64,
     tried: u64,
 }
 
 impl State {
-    fn take(&mut self, height: u64) -> bool {
-        if self.taken.len() < self.most {
-            self.taken.insert(height);
+    fn take(&mut self, height: u64, len: usize) -> bool {
+        let fits = self.taken.contains_key(&height)
+            || self.taken.len() < self.most_files && self.bytes + len as u64 <= self.most_bytes;
+        if fits {
+            self.insert(height, len);
         }
-        self.taken.contains(&height)
+        fits
+    }
+
+    fn insert(&mut self, height: u64, len: usize) {
+        self.bytes += len as u64;
+        self.bytes -= self.taken.insert(height, len).unwrap_or(0) as u64;
     }
 }
 
 impl Places {
-    pub fn new(most: usize, taken: BTreeSet<u64>) -> Places {
-        Places { state: State { most, taken, ..State::default() }.into(), pruned: Condvar::new() }
+    /// Begins with the heights and lengths of the blocks that are on the disk.
+    pub fn new(config: &Config, taken: impl Iterator<Item = (u64, usize)>) -> Places {
+        let places = Places::default();
+        places.set_bounds(config);
+        taken.for_each(|(height, len)| places.state.lock().insert(height, len));
+        places
     }
 
-    pub fn set_most(&self, most: usize) {
-        self.state.lock().most = most;
+    pub fn set_bounds(&self, config: &Config) {
+        let (mut state, files) = (self.state.lock(), config.places_for_files());
+        state.max_block_size = config.roster.max_block_size();
+        state.most_files = files + config.most_young_blocks();
+        state.most_bytes =
+            files as u64 * state.max_block_size as u64 + config.young_bytes_beyond_window();
     }
 
-    /// Whether a height has a place, or has found a free one.
+    /// Whether a height has a place, or has found a free one, for a block whose length is not known yet.
     pub fn try_take(&self, height: u64) -> bool {
-        self.state.lock().take(height)
+        let mut state = self.state.lock();
+        let len = state.max_block_size;
+        state.taken.contains_key(&height) || state.take(height, len)
     }
 
-    /// Waits until a file may be made for a height.
-    pub fn take(&self, height: u64) {
+    /// Waits until a file may be made for a block of this length.
+    pub fn take(&self, height: u64, len: usize) {
         let mut state = self.state.lock();
         for _ in 0..MAX_WAITS {
             let due = state.due;
-            self.pruned.wait_while(&mut state, |state| !state.take(height) && state.tried < due);
+            self.pruned
+                .wait_while(&mut state, |state| !state.take(height, len) && state.tried < due);
         }
-        state.taken.insert(height);
+        state.insert(height, len);
     }
 
     /// A height's draft has been removed.
     pub fn free(&self, height: u64) {
-        self.state.lock().taken.remove(&height);
+        let mut state = self.state.lock();
+        state.bytes -= state.taken.remove(&height).unwrap_or(0) as u64;
     }
 
     pub fn handle_pruning(&self, height: u64) {
@@ -72,7 +96,8 @@ impl Places {
     pub fn handle_pruned(&self, tried: u64, floor: u64) {
         let mut state = self.state.lock();
         state.tried = state.tried.max(tried);
-        state.taken.extract_if(..=floor, |_| true).for_each(drop);
+        let freed = state.taken.extract_if(..=floor, |_, _| true).map(|(_, len)| len as u64);
+        state.bytes -= freed.sum::<u64>();
         self.pruned.notify_all();
     }
 }

@@ -91,10 +91,11 @@ pub fn run(Args { action: Action::Check { options, disown } }: Args) -> anyhow::
         stdout(),
         "# While the client keeps up and no height is disputed, they take {usual} MiB."
     )?;
-    if let mib @ 1.. = mesh.most_bytes_beside_young_blocks() >> 20 {
+    if let (needed @ 1.., free) = mesh.disk_for_young_blocks() {
+        let (needed, free) = (needed >> 20, free >> 20);
         writeln!(
             stdout(),
-            "# On a fast chain of small blocks, their files may take {mib} MiB more."
+            "# On a fast chain, young blocks need {needed} MiB more, of which they leave {free} MiB free."
         )?;
     }
     if roster.finality() == Finality::Host {

@@ -5,7 +5,9 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use rhizome_explain::Cause;
-use rhizome_node::{CutOffPeer, Finality, MemberName, PeerStatus, Peers, Standing, Status};
+use rhizome_node::{
+    CutOffPeer, Finality, MemberName, PeerStatus, Peers, Standing, Status, YoungLimit,
+};
 use serde::Serialize;
 
 use super::witnesses;
@@ -264,6 +266,9 @@ fn print_status(out: &mut impl Write, status: &Status, problems: &[String]) -> i
         "holds    {}",
         if heights.is_empty() { "nothing".to_owned() } else { heights.join(", ") }
     )?;
+    if let Some(limit) = status.young_limit {
+        writeln!(out, "limit    blocks go before `retain_seconds`, {}", cause_of(limit))?;
+    }
     let Status { seq, missing, damaged, unconfirmed_blocks, .. } = status;
     write!(out, "blocks   {seq} delivered, {missing} missing, {} damaged", damaged.len())?;
     match status.finality {
@@ -285,6 +290,15 @@ fn print_status(out: &mut impl Write, status: &Status, problems: &[String]) -> i
         )?;
     }
     Ok(())
+}
+
+fn cause_of(limit: YoungLimit) -> &'static str {
+    match limit {
+        YoungLimit::Blocks => "since a node keeps at most 8,192 young ones",
+        YoungLimit::Bytes => "since they fill the bytes that `retain_blocks` allows",
+        YoungLimit::Disk => "since the disk is short of space",
+        YoungLimit::Inodes => "since the disk is short of inodes",
+    }
 }
 
 fn print_peers(out: &mut impl Write, peers: &Peers) -> io::Result<()> {
