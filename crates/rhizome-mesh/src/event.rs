@@ -1,6 +1,6 @@
 //! What the mesh asks of the disk and tells the rest of the node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -75,6 +75,8 @@ pub struct Recovered {
     pub confirmed: Vec<BlockName>,
     /// The last [`Event::Released`], which need not have been synced.
     pub released: Height,
+    /// The heights that this node has lately signed below another of its own. `released` says nothing of those.
+    pub signed_late: BTreeSet<Height>,
     /// The host releases each of this node's own blocks, so the node prunes none before that.
     pub is_guarding: bool,
     /// The highest height that has been pruned, or 0.
@@ -255,8 +257,8 @@ pub enum Event {
     },
     /// The keys of the present neighbours, to try first at the next start.
     Neighbours(Vec<PublicKey>),
-    /// The host has released all of this node's own blocks up to this height. Storing that
-    /// needs no sync: with an older height, the host only asks again about more blocks after a start.
+    /// None of this node's own blocks up to this height awaits its release. Storing that needs no sync: after a start with
+    /// a lower height the host only asks again about more blocks, and [`Recovered::signed_late`] corrects a higher one.
     Released(Height),
     /// Keep this stored block so that no [`Event::Prune`] removes it, durably, and then call `release`. Only the host's
     /// own call to `abandon` causes this.

@@ -227,9 +227,7 @@ async fn a_start_that_disowns_blocks_abandons_only_those_that_the_old_release_ha
     assert_eq!(abandoned_by_a_disowning_start(&[]).await, [5, 6].into());
 }
 
-/// Open: see `journal/bugs/mc6-confirmed-blocks-are-marked-abandoned.md`.
 #[tokio::test]
-#[should_panic(expected = "a released block is marked")]
 async fn a_repeated_put_of_an_old_block_gets_no_released_block_abandoned() {
     let marks = abandoned_by_a_disowning_start(&[3]).await;
     assert!(!marks.contains(&4), "a released block is marked: {marks:?}");

@@ -6,7 +6,7 @@
 //!
 //! A block is *spare* if most witnesses have stored it, or have seen it and turned it down. Its mark ends in `.spare`.
 //!
-//! Invariant: the node removes only spare blocks. Once the others [fill their room](Store::has_room_to_abandon), it
+//! Invariant: the node removes only spare blocks, and those that are confirmed before their pruning. Once the others [fill their room](Store::has_room_to_abandon), it
 //! accepts no new block.
 
 use std::collections::BTreeMap;
@@ -28,7 +28,7 @@ const MAX_MARK_BYTES: usize = 4096;
 pub(super) struct Mark {
     name: BlockName,
     is_spare: bool,
-    /// About the length of the block's file.
+    /// The block's length.
     bytes: u64,
 }
 
@@ -42,8 +42,8 @@ fn ending(is_spare: bool) -> &'static str {
     if is_spare { ".spare" } else { ".abandoned" }
 }
 
-/// The marks among these files, by height.
-pub(super) fn marks(files: &[(String, u64)]) -> BTreeMap<u64, Mark> {
+/// The marks among these files, by height, each with the length of its block's file.
+fn marks(files: &[(String, u64)]) -> BTreeMap<u64, Mark> {
     let lengths = BTreeMap::from_iter(files.iter().map(|(file, len)| (file.as_str(), *len)));
     let mark = |file: &str, is_spare| {
         let name = blocks::parse_rival_file_name(file.strip_suffix(ending(is_spare))?)?;
@@ -54,6 +54,15 @@ pub(super) fn marks(files: &[(String, u64)]) -> BTreeMap<u64, Mark> {
 }
 
 impl Store {
+    /// Takes in the marks among the files that a start finds. A block counts as it did when it was abandoned.
+    pub(super) fn recover_abandoned(&self, files: &[(String, u64)]) {
+        let mut marks = marks(files);
+        for mark in marks.values_mut() {
+            mark.bytes = self.read_mark(*mark).map_or(mark.bytes, |header| header.size as u64);
+        }
+        *self.abandoned.lock() = marks;
+    }
+
     /// Makes sure that no pruning removes a block, if the log has it. The lowest spare blocks give way once all take
     /// more than `room` bytes. Only one thread may call this.
     pub fn keep_abandoned(&self, name: BlockName, is_spare: bool, room: usize) -> io::Result<()> {
@@ -107,6 +116,13 @@ impl Store {
             }
         }
         Ok(())
+    }
+
+    /// Lets a block be pruned like any other, since it has been confirmed after all.
+    pub(super) fn unmark(&self, name: BlockName) {
+        if self.mark_of(name).is_some_and(|mark| self.disk.remove(&mark.file_name()).is_ok()) {
+            self.forget_abandoned(name.height.0);
+        }
     }
 
     fn forget_abandoned(&self, height: u64) {

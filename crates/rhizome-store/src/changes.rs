@@ -15,6 +15,8 @@ pub struct Changes<'a> {
     staged: &'a mut Staged,
     /// The heights whose files can go afterwards.
     released: &'a mut Vec<u64>,
+    /// The blocks that the log did not know to be confirmed.
+    confirmed: &'a mut Vec<BlockName>,
 }
 
 impl Store {
@@ -27,9 +29,9 @@ impl Store {
 
     /// The same, but returns the heights of those files, lowest first. The caller [discards](Self::discard) each.
     pub fn record_leaving_files(&self, make: impl FnOnce(&mut Changes)) -> io::Result<Vec<u64>> {
-        let mut released = Vec::new();
+        let (mut released, mut confirmed) = (Vec::new(), Vec::new());
         let recorded = self.commit(|staged| {
-            make(&mut Changes { staged, released: &mut released });
+            make(&mut Changes { staged, released: &mut released, confirmed: &mut confirmed });
             self.leftovers.lock().extend(&released);
         });
         let lacks_space = recorded.as_ref().is_err_and(is_full);
@@ -37,6 +39,7 @@ impl Store {
             self.make_way(&released);
         }
         recorded?;
+        confirmed.into_iter().for_each(|name| self.unmark(name));
         // A file goes only once the floor that has passed it is durable.
         let floor = self.ledger().floor();
         let spent = self.leftovers.lock().extract_if(..=floor, |_| true).collect();
@@ -75,7 +78,10 @@ impl Changes<'_> {
     }
 
     pub fn confirmed(&mut self, name: BlockName) {
-        self.staged.ledger().confirmation(name).into_iter().for_each(|fact| self.staged.push(fact));
+        if let Some(fact) = self.staged.ledger().confirmation(name) {
+            self.staged.push(fact);
+            self.confirmed.push(name);
+        }
     }
 
     pub fn start(&mut self, start: Start) {

@@ -195,6 +195,7 @@ impl Ledger {
             rates: found.rates,
             confirmed: self.confirmed.keys().copied().collect(),
             released: Height(found.released),
+            signed_late: self.signed_late(),
             is_guarding: true,
             was_given_position: found.was_given_position,
             is_unproven: found.is_unproven,
@@ -208,6 +209,21 @@ impl Ledger {
             has_had_blocks: false,
             defended: Vec::new(),
         }
+    }
+
+    /// The heights that were signed after a higher one of the same producer, as far as the records reach back.
+    pub fn signed_late(&self) -> BTreeSet<Height> {
+        let mut highest = BTreeMap::new();
+        let late = self.records.values().filter_map(|record| {
+            let (Fact::Signed(header) | Fact::Delivered(header)) = &record.fact else {
+                return None;
+            };
+            let highest = highest.entry(header.producer()).or_insert(0);
+            *highest = header.height.max(*highest);
+            let is_late = matches!(record.fact, Fact::Signed(_)) && header.height < *highest;
+            is_late.then_some(Height(header.height))
+        });
+        late.collect()
     }
 
     /// Whether signing this header needs a new record. A height is never signed twice, nor after it

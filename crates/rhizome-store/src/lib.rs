@@ -352,7 +352,7 @@ impl Store {
             inherited.filter(is_lost).map(Header::name).collect()
         };
         self.remove_spent_rivals();
-        *self.abandoned.lock() = abandoned::marks(&files);
+        self.recover_abandoned(&files);
         let lengths: BTreeMap<u64, u64> =
             files.into_iter().filter_map(|(name, len)| Some((name.parse().ok()?, len))).collect();
         self.ledger().retain_retired(|height| lengths.contains_key(&height));

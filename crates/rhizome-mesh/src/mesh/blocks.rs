@@ -277,6 +277,7 @@ impl<B: Backend> Mesh<B> {
         let Mesh { table, multicast, .. } = self;
         table.expire(now, |name| self.searches.needs_transfer(now, name), multicast);
         table.trim(now, &self.inventories, multicast);
+        self.events.extend(table.poll_mark().map(Event::Released));
         self.loads.handle_upkeep(now, table);
         self.begin_loads(now);
         self.follow_table(now);

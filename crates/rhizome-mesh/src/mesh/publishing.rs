@@ -243,18 +243,6 @@ impl<B: Backend> Mesh<B> {
     /// have stored the block, or never will.
     pub fn release(&mut self, height: Height) {
         self.table.release(height);
-        if self.header(height).is_some_and(|header| self.table.is_own(header)) {
-            // A lost block counts too, since the client may put it again.
-            let lowest = (self.table.working())
-                .find(|entry| {
-                    !entry.is_released
-                        && entry.role == Role::Wanted
-                        && entry.is_owned()
-                        && self.table.is_own(&entry.header)
-                })
-                .map(|entry| entry.height().below());
-            self.events.extend(lowest.or(self.newest_signed()).map(Event::Released));
-        }
     }
 
     /// Queues an [`Event::Abandon`], in order with the other work for the disk.

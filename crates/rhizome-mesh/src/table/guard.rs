@@ -3,6 +3,9 @@
 //! Invariant: at a host that guards, the floor passes none of this node's own blocks that
 //! [needs its guard](Table::needs_guard). The host keeps the window bounded by setting aside what
 //! [overflows](super::retention::overflow).
+//!
+//! A block of its own that the node has fetched from others, as after the loss of its disk, needs no guard.
+//! Across a restart a *mark* stands for the releases: no block up to it was guarded when it was saved.
 
 use rhizome_wire::names::Height;
 
@@ -14,6 +17,9 @@ pub(super) struct Guard {
     pub is_on: bool,
     /// How many blocks the start found, or the fewest that the table has had since.
     pub found: usize,
+    mark: Height,
+    /// One of this node's blocks has been saved, stored or released since the mark was worked out.
+    pub has_news: bool,
 }
 
 impl Guard {
@@ -21,6 +27,8 @@ impl Guard {
         Guard {
             is_on: recovered.is_guarding,
             found: recovered.held.len() + recovered.lost.len() + recovered.unfinished.len(),
+            mark: recovered.released,
+            has_news: false,
         }
     }
 
@@ -37,22 +45,38 @@ impl Table {
     }
 
     pub fn release(&mut self, height: Height) {
+        let me = self.me;
         if let Some(entry) = self.listed_mut(height) {
             entry.is_released = true;
+            self.guard.has_news |= entry.header.fields().producer == me;
         }
     }
 
-    /// Releases what the last process had released, or had seen confirmed.
-    ///
-    /// Its mark is the height of an own block, or the one below, and holds because heights are signed in rising order.
-    /// Once that block's key is struck out, lower heights are signed again, so the mark is void.
+    /// The mark, if it has changed.
+    pub fn poll_mark(&mut self) -> Option<Height> {
+        if !std::mem::take(&mut self.guard.has_news) {
+            return None;
+        }
+        // The client may put a lost block again, and the next roster may own a disowned one.
+        let lowest = self
+            .working()
+            .find(|entry| entry.is_unreleased_by(self.me) && entry.role == Role::Wanted);
+        let mark = lowest.map(|entry| entry.height().below()).or_else(|| self.newest_signed())?;
+        let is_news = mark < self.guard.mark || mark > self.guard.mark && self.guard.is_on;
+        is_news.then(|| {
+            self.guard.mark = mark;
+            mark
+        })
+    }
+
+    /// Releases what the last process had released, or had seen confirmed. The mark that the disk has may be older
+    /// than a block that was signed below it.
     pub fn release_recovered(&mut self, recovered: &Recovered) {
-        let mark = recovered.released;
-        let is_void = self.within(mark..=mark.plus(1)).any(|entry| {
-            self.is_own(&entry.header) && entry.header.fields().producer_in(&self.roster).is_none()
-        });
-        let found = recovered.held.iter().chain(&recovered.lost).map(|header| header.height());
-        found.filter(|&height| height <= mark && !is_void).for_each(|height| self.release(height));
+        for height in recovered.held.iter().chain(&recovered.lost).map(|header| header.height()) {
+            if height <= recovered.released && !recovered.signed_late.contains(&height) {
+                self.release(height);
+            }
+        }
         for &name in &recovered.confirmed {
             if self.listed(name.height).is_some_and(|entry| entry.header.name() == name) {
                 self.release(name.height);
@@ -65,14 +89,18 @@ impl Table {
         if let Some(entry) = self.listed_mut(height) {
             (entry.is_saved, entry.is_lost) = (true, false);
         }
+        self.guard.has_news = true;
     }
 
-    /// Whether a wanted block is here, or may be: a read that fails says nothing about the file.
+    /// Whether a wanted block is here, or may be: a read that fails says nothing about the file. One of this node's own
+    /// counts only if it has not come from others.
     pub fn may_have(&self, entry: &Entry) -> bool {
         let is_in_hand = self.is_own(&entry.header) && entry.attempt().is_some();
         let may_be_on_disk =
             !entry.is_lost && (entry.is_delivered || entry.is_recovered || entry.is_saved);
-        entry.role == Role::Wanted && (entry.is_held() || is_in_hand || may_be_on_disk)
+        entry.role == Role::Wanted
+            && (!self.is_own(&entry.header) || entry.may_be_signed_here())
+            && (entry.is_held() || is_in_hand || may_be_on_disk)
     }
 
     /// Whether this node may have the only copy of a block that others could take.

@@ -12,7 +12,7 @@
 //! - The tail only holds the floor back. Without it, or once it has no room, the window alone decides.
 //! - The tail stays only while all blocks up to the position fit its number and bytes, whether or not the node has them
 //!   yet, and while those that it has stored fit its [space](super::space).
-//! - Within those limits, [`youth`](super::youth) decides which blocks stay.
+//! - Within those limits, [`youth`](super::youth) decides which blocks stay, and so do a clock's [`rounds`].
 //! - Blocks in the tail take no [places](retention::Room), so one that is not entered may come late only if most
 //!   neighbours offer it.
 
@@ -23,14 +23,15 @@ use rhizome_link::Time;
 use rhizome_multicast::slot::Slot;
 use rhizome_wire::names::Height;
 
-use super::retention;
 use super::space::{Amount, Space};
 use super::youth::Youth;
-use super::{Entry, Table, keys};
+use super::{Entry, Table, keys, retention, rounds};
 use crate::config::{Config, MOST_YOUNG_BLOCKS, SPREADING_BLOCKS};
 use crate::inventories::Inventories;
 use crate::report::YoungLimit;
 
+/// Counting them may pass the whole tail, and an older count only keeps more.
+const COUNT_ROUNDS_EVERY: Duration = Duration::from_secs(1);
 /// A returning node asks for no more of the tail's headers while it lacks so many of its blocks. Each block that is
 /// lacking costs time at every fetch.
 const MOST_LACKING: usize = 256;
@@ -42,6 +43,8 @@ pub(super) struct Tail {
     most_bytes: u64,
     youth: Youth,
     space: Space,
+    /// What [`rounds::oldest_sure`] last gave, and when to ask again.
+    sure_window: (Height, Time),
     /// The lowest height that the tail kept at the last review, if it kept any.
     kept_from: Option<Height>,
     reviewed_at: Time,
@@ -60,6 +63,7 @@ impl Tail {
             most_bytes: config.most_young_bytes(),
             youth: Youth::lasting(config.retain_for()),
             space: Space::new(config.roster.max_block_size()),
+            sure_window: (Height::MAX, now),
             kept_from: None,
             reviewed_at: now,
             limited: None,
@@ -210,9 +214,11 @@ impl Table {
         }
         let (me, is_guarding) = (self.me, self.guard.is_on);
         self.entries.settle(edge, |entry| {
-            let is_guarded = is_guarding && entry.header.fields().producer == me;
-            entry.is_at_rest() && (entry.is_released || !is_guarded)
+            entry.is_at_rest() && !(is_guarding && entry.is_unreleased_by(me))
         });
+        if now >= self.tail.sure_window.1 {
+            self.tail.sure_window = (rounds::oldest_sure(self), now + COUNT_ROUNDS_EVERY);
+        }
         self.tail.kept_from = self.oldest_young(now, window, inventories);
         window.min(self.young_from())
     }
@@ -259,7 +265,8 @@ impl Table {
                     oldest = Some(previous);
                     break;
                 }
-                let is_young = youth.is_young(now, entry, inventories);
+                let is_young = youth.is_young(now, entry, inventories)
+                    || entry.is_stored() && height >= self.tail.sure_window.0;
                 let fits = if entry.is_stored() { limit.is_none() } else { may_stay_open };
                 if fits && (is_young || youth.awaits(now, entry, inventories)) {
                     oldest = Some(height);

@@ -7,12 +7,13 @@
 use std::io;
 use std::sync::Arc;
 
+use rhizome_mesh::{Finality, Height};
 use rhizome_transport::Mesh;
 use tracing::{info, warn};
 
 use super::Shared;
 use crate::sans_io::check_none_disowned;
-use crate::store::Store;
+use crate::store::{Outline, Store};
 use crate::{Config, NotReady};
 
 /// Keeps this node's own unconfirmed blocks at these heights beside the window. The mesh guards no disowned block, and
@@ -25,16 +26,17 @@ pub fn keep_unconfirmed(
 ) -> io::Result<()> {
     let names = {
         let (ledger, me) = (store.ledger(), config.identity.key());
-        let own = |height| ledger.own(height).filter(|header| header.producer() == Some(me));
-        let mut all = ledger.heights().filter_map(own);
-        let first = all.find(|header| ledger.is_confirmed(header.name()));
-        // The log of 0.4.0 has no confirmations. For its blocks, the height up to which they were released stands in.
-        let unlogged = released.min(first.map_or(u64::MAX, |header| header.height));
-        let headers = disowned.iter().filter(|&&at| at > unlogged).filter_map(|&at| own(at));
-        Vec::from_iter(
-            headers.map(|header| header.name()).filter(|&name| !ledger.is_confirmed(name)),
-        )
+        let late = ledger.signed_late();
+        let unreleased = disowned.iter().filter(|&&at| at > released || late.contains(&Height(at)));
+        let headers = unreleased.filter_map(|&height| ledger.own(height));
+        let own = headers.filter(|header| header.producer() == Some(me));
+        Vec::from_iter(own.map(|header| header.name()).filter(|&name| !ledger.is_confirmed(name)))
     };
+    // Under the host's finality no block is confirmed, and none is guarded.
+    let was_hosted = |last: Outline| last.finality == Finality::Host;
+    if names.is_empty() || store.ledger().outline(store.disk())?.is_some_and(was_hosted) {
+        return Ok(());
+    }
     let room = config.for_transport().for_mesh().room_to_abandon();
     names.into_iter().try_for_each(|name| store.keep_abandoned(name, false, room))
 }

@@ -107,3 +107,24 @@ fn the_copies_of_earlier_formats_are_still_served() {
     drop(store);
     assert_eq!(served(&open(&disk))[..2], [1, 2]);
 }
+
+#[test]
+fn abandoned_blocks_take_the_same_room_after_a_start() {
+    let (disk, store) = delivered([]);
+    abandon(&store, 1..=10, false);
+    let size: usize = (1..=10).map(|height| TestBlock::at(height).header.size).sum();
+    for store in [store, open(&disk)] {
+        assert_eq!([size, size + 1].map(|room| store.has_room_to_abandon(room)), [false, true]);
+    }
+}
+
+#[test]
+fn a_block_that_is_confirmed_after_all_is_pruned_like_any_other() {
+    let (disk, store) = delivered(1..=2);
+    let names = [1, 2].map(|height| TestBlock::at(height).header.name());
+    names.iter().for_each(|&name| store.keep_abandoned(name, false, ROOM).unwrap());
+    store.record(|changes| changes.confirmed(names[0])).unwrap();
+    store.prune(2).unwrap();
+    assert_eq!((served(&store), served(&open(&disk))), (vec![2], vec![2]));
+    assert_eq!(disk.list("blocks").unwrap().len(), 2);
+}

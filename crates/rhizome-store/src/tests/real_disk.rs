@@ -1,6 +1,7 @@
 //! The real file system does what the fake one stands for.
 
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -258,4 +259,25 @@ fn a_log_is_written_anew_only_while_one_of_its_files_is_the_nodes_own() {
     [LOG, MIRROR].iter().for_each(|name| swap_for_a_copy(&dir.path().join(name)));
     assert!(disk.replace(LOG, b"third").is_err());
     assert_eq!(fs::read(dir.path().join(LOG)).unwrap(), b"second");
+}
+
+#[test]
+fn a_start_finds_how_long_ago_each_block_was_stored() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || {
+        let (disk, lock) = Directory::lock(dir.path()).unwrap();
+        (Store::open(disk, Label::new([1; 32], [2; 32].into()), HISTORY, [0; 32]).unwrap(), lock)
+    };
+    let ((store, _), lock) = open();
+    (1..=3).for_each(|height| TestBlock::at(height).deliver(&store).unwrap());
+    drop((store, lock));
+    let hour = Duration::from_secs(3600);
+    // The last was written before the clock stepped back.
+    for (name, time) in
+        [("blocks/1", SystemTime::now() - hour), ("blocks/3", SystemTime::now() + hour)]
+    {
+        fs::File::open(dir.path().join(name)).unwrap().set_modified(time).unwrap();
+    }
+    let ages = open().0.1.ages.into_iter();
+    assert!(ages.map(|(height, age)| (height.0, age.as_secs() / 3600)).eq([(1, 1), (2, 0)]));
 }
