@@ -2,6 +2,8 @@
 
 **A node now keeps a block below its window until the block is 120 s old, within the window's own bytes and 8,192 blocks.** It replaces [the blocks that lingered in memory](lingering.md), and the wait for stragglers.
 
+[How long blocks stay](how-long-blocks-stay.md) has since changed the ages, the bytes and the share of the disk.
+
 ## The problem
 
 The window counted blocks. At 160 a second it lasted 0.8 s, so a real node that paused for 2 s got final gaps for 346 and 378 confirmed blocks. At a simulated 320 a second, a block that all 32 nodes had delivered
