@@ -14,7 +14,7 @@ use rhizome_wire::names::Height;
 use rhizome_wire::spans::Span;
 use rhizome_wire::wire::Inventory;
 
-use crate::config::{Config, EARLY_BLOCKS, READY_WINDOW};
+use crate::config::{Config, EARLY_BLOCKS, READY_WINDOW, SPARE_FILES};
 use crate::inventories::{Inventories, Lacking};
 use crate::table::{Entry, Table, retention};
 
@@ -169,7 +169,7 @@ pub(crate) fn newest_of(
 
 /// How many of a neighbour's entered heights a window takes.
 fn depth(table: &Table) -> usize {
-    table.retain() + if table.keeps_by_time() { retention::SPARE_FILES } else { EARLY_BLOCKS }
+    table.retain() + if table.keeps_by_time() { SPARE_FILES } else { EARLY_BLOCKS }
 }
 
 /// A producer must learn of all that it has signed, wherever its position is.

@@ -359,40 +359,29 @@ impl Inventories {
 
     /// The neighbours and followers that have yet to get a block: they list it, or a lower one, and do not hold it.
     pub fn fetchers(&self, height: Height) -> SlotSet {
-        let paged = self.backlists.slots();
-        let fetches = |&slot: &Slot| {
-            let inventory = self.heard.get(slot).map(|(inventory, _)| inventory);
-            match inventory.filter(|_| self.lowest(slot).is_some_and(|lowest| lowest <= height)) {
-                Some(inventory) => !inventory.holds(height),
-                None => {
-                    self.backlists.heights(slot).last().is_some_and(|&(lowest, _)| lowest <= height)
-                        && self.backlists.covers(slot, height)
-                        && !self.backlists.holds(slot, height)
-                }
+        let fetches = |&slot: &Slot| match self.latest(slot) {
+            Some(inventory) if !self.is_left_out(slot, height) => {
+                self.lowest(slot).is_some_and(|lowest| lowest <= height) && !inventory.holds(height)
+            }
+            _ => {
+                self.backlists.heights(slot).last().is_some_and(|&(lowest, _)| lowest <= height)
+                    && self.backlists.covers(slot, height)
+                    && !self.backlists.holds(slot, height)
             }
         };
-        paged.filter(fetches).collect()
+        self.backlists.slots().filter(fetches).collect()
     }
 
     /// The neighbours that hold a block at any of these heights, or have yet to send the page that would say so.
     pub fn possible_holders(&self, heights: Span) -> SlotSet {
-        let holds_any = |list: &[(Height, bool)]| {
-            let below = &list[list.partition_point(|(height, _)| height > heights.end())..];
-            let mut within = below.iter().take_while(|(height, _)| height >= heights.start());
-            within.any(|&(_, is_held)| is_held)
-        };
-        let possible = self.heard.iter().filter(|&(slot, (inventory, _))| {
+        let may_hold = |&slot: &Slot| {
             let is_untold = |&height: &Height| {
-                inventory.is_full()
-                    && Some(height) < self.lowest(slot)
-                    && !self.backlists.covers(slot, height)
+                self.is_left_out(slot, height) && !self.backlists.covers(slot, height)
             };
-            holds_any(&inventory.heights)
-                || holds_any(self.backlists.heights(slot))
-                || is_untold(heights.start())
-                || is_untold(heights.end())
-        });
-        possible.map(|(slot, _)| slot).collect()
+            self.listed(slot, heights.clone()).any(|(_, is_held)| is_held)
+                || [heights.start(), heights.end()].into_iter().any(is_untold)
+        };
+        self.slots().filter(may_hold).collect()
     }
 
     /// Whether a neighbour lists a block and does not hold it.

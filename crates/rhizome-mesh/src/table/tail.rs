@@ -171,9 +171,7 @@ impl Table {
 
     /// Whether a block that has no place may come on the neighbours' word. No pruning would make room for one in the window.
     pub(super) fn is_attested(&self, height: Height) -> bool {
-        self.tail.attested.contains(&height)
-            && (self.is_in_tail(height)
-                || self.limits().admit(self.entries.len(), self.entries.bytes()))
+        self.tail.attested.contains(&height) && (self.is_in_tail(height) || self.has_room_in_tail())
     }
 
     /// Whether the node has listed as much of the tail as it can fetch soon. Blocks that fail do not count.
@@ -200,7 +198,7 @@ impl Table {
             self.wake_all();
         }
         // Witnessed blocks stay until the witnesses' own tails have passed them, and must not hold their places so long.
-        let has_room = self.exceeded_by(self.listed_amount(), self.stored_amount()).is_none();
+        let has_room = self.has_room_in_tail();
         let edge = self
             .witnessed_window()
             .filter(|_| has_room)
@@ -280,6 +278,10 @@ impl Table {
         self.tail.youth = youth;
         self.tail.limited = limited.map(|limit| (limit, now)).or(self.tail.limited);
         oldest
+    }
+
+    fn has_room_in_tail(&self) -> bool {
+        self.exceeded_by(self.listed_amount(), self.stored_amount()).is_none()
     }
 
     /// The limit that `all` these blocks are over, of which some are `stored`.
