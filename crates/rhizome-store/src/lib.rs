@@ -245,6 +245,9 @@ impl Store {
         if noted.is_none() {
             // A full disk may delay the new label until the first record.
             label.origin = migration::infer_origin(opening, &ledger);
+            if migration::is_new(opening, &ledger) {
+                label.format = label.format.min(kept_from);
+            }
             log.relabel(label);
         }
         let reserve = Reserve::open(&disk, &log, &ledger)?;

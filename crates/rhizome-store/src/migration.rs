@@ -3,7 +3,7 @@
 //! The format changes only when the release before could not go on from what is written. A new kind
 //! of record or file needs none, because a node keeps those that it does not know.
 //!
-//! A start leaves a directory in [the last release's format](Label::KEPT_FORMAT), so that the node can go back. Only
+//! A start leaves or creates a directory in [the last release's format](Label::KEPT_FORMAT), so that the node can go back. Only
 //! [`Store::migrate`] ends that. Until then, whatever writes must go by the format in the log's label.
 //!
 //! Invariant: a migration is one rewrite of the log, which replaces each file atomically, and doing
@@ -80,7 +80,7 @@ impl fmt::Display for Opening {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let to = Label::FORMAT;
         match self {
-            Opening::Create => write!(f, "is new, and will be in format {to}"),
+            Opening::Create => write!(f, "is new, and will be in format {}", Label::KEPT_FORMAT),
             Opening::Use => write!(f, "is in format {to}, and will be used as it is"),
             Opening::Keep { format } => write!(
                 f,
@@ -112,9 +112,12 @@ pub(super) fn noted_origin(labels: &[Label]) -> Option<Origin> {
 
 /// The origin of a directory whose labels state none.
 pub(super) fn infer_origin(opening: Opening, ledger: &Ledger) -> Origin {
-    // A log that has lost both labels may be of any release.
-    let is_new = opening == Opening::Create && ledger.last_index() == 0;
-    if is_new { Origin::Own } else { Origin::BeforeEpochs }
+    if is_new(opening, ledger) { Origin::Own } else { Origin::BeforeEpochs }
+}
+
+/// A log that has lost both labels is not new, and may be of any release.
+pub(super) fn is_new(opening: Opening, ledger: &Ledger) -> bool {
+    opening == Opening::Create && ledger.last_index() == 0
 }
 
 /// The blocks of formats before [`BLOCKS_SENT_FROM`] have headers that no node takes any more. This retires them,

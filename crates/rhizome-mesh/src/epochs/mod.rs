@@ -12,7 +12,7 @@
 //!
 //! | Step | When |
 //! |---|---|
-//! | Founding | Over two thirds of the wished weight share the wish, unless a third of the members asked know of another epoch. A roster's `genesis` names the only epoch that may be founded. |
+//! | Founding | Over two thirds of the wished weight share the wish, unless a third of the members asked know of another epoch. A roster's `genesis` names the only epoch that may be founded, and a node gives up its record for that once a quorum of those witnesses have the line. |
 //! | Moving on | A quorum in office and a quorum of the wished set share the wish. A newcomer counts once it has caught up, or can no longer do so. |
 //! | Following | A third of the node's witnesses or of its wished set name a later epoch, or of their predecessors during the handover. So newcomers that would be a quorum must first join without stake. A node that has lost its disk also takes its [bearings]. |
 //! | Taking office | The witness has copied from a quorum of the old ones, or from a third of those in office. After an empty disk it needs sound witnesses that meet every quorum, and most of the others. Empty disks begin an epoch only if the roster has no `genesis`, or an open one. If their keys have had blocks, all witnesses must answer. |
@@ -397,6 +397,7 @@ impl Epochs {
         }
         if self.epoch().is_none() {
             self.copy = None;
+            self.roll.stir(now);
         }
     }
 
@@ -615,7 +616,8 @@ impl Epochs {
     ) -> Option<Epoch> {
         let own = self.epoch();
         if let Some(genesis) = self.genesis.as_ref().filter(|_| !self.is_watching())
-            && own.is_none_or(|own| own.number < genesis.number)
+            && own.is_none()
+            && (self.record.is_none() || self.is_refounding_agreed(now, genesis))
         {
             return Some(genesis.clone());
         }
@@ -647,6 +649,16 @@ impl Epochs {
             request.map(|(source, page)| (source, Frame::EpochRequest { epoch: digest, page })),
         );
         None
+    }
+
+    /// Whether enough of a refounding's witnesses have left their old epochs. Until then the operator can call it off,
+    /// and a node that had moved alone could never go back.
+    fn is_refounding_agreed(&self, now: Time, genesis: &Epoch) -> bool {
+        let has_moved = |post: &Post| post.epoch != NONE && post.number >= genesis.number;
+        let has_left =
+            |post: &Post| has_moved(post) || post.epoch == NONE && post.phase != Phase::Diskless;
+        genesis.witnesses.is_third(self.those(now, has_moved))
+            || genesis.witnesses.is_quorum(self.those(now, has_left))
     }
 
     /// Whether the members that name an epoch, by its number, digest and parent, outweigh this node's own.
@@ -828,8 +840,8 @@ impl Epochs {
 
     /// The other members whose posts can make this node move or take office. Some come twice.
     fn concerned(&self) -> impl Iterator<Item = PublicKey> {
-        let sets =
-            self.epoch().into_iter().flat_map(|epoch| [&epoch.witnesses, &epoch.predecessors]);
+        let epoch = self.epoch().or(self.genesis.as_ref());
+        let sets = epoch.into_iter().flat_map(|epoch| [&epoch.witnesses, &epoch.predecessors]);
         let onlookers =
             self.asks_onlookers().then_some(&self.onlookers).into_iter().flatten().copied();
         sets.chain([&self.wishes.told().set])
@@ -887,7 +899,12 @@ impl Epochs {
     fn move_to(&mut self, now: Time, epoch: Epoch) {
         self.may_be_restored &= self.is_under_way(&epoch);
         let phase = if self.phase() == Phase::InOffice { Phase::Between } else { self.phase() };
-        let (limits, unfetched) = (self.limits().clone(), self.unfetched().to_vec());
+        let (mut limits, unfetched) = (self.limits().clone(), self.unfetched().to_vec());
+        // A refounding says that nothing is signed above its height, even if an earlier one has named a higher.
+        if self.record.as_ref().is_some_and(|record| record.epoch.number < epoch.genesis.epoch) {
+            limits.closed.truncate(Height(epoch.genesis.above));
+            limits.bound.truncate(Height(epoch.genesis.above));
+        }
         self.save(
             now,
             Record {

@@ -164,6 +164,7 @@ impl Confirmer {
         if let Some(highest) = mesh.highest_signed() {
             mesh.set_highest_signed(None);
             self.vouch(mesh, highest);
+            self.recall.starts.handle_early_word();
         }
     }
 

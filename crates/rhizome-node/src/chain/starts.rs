@@ -43,6 +43,8 @@ pub(super) struct Starts {
     votes: BTreeSet<PublicKey>,
     /// The word has begun these rounds, so it accounts for any header.
     is_taking_over: bool,
+    /// The host has given its word before the first round could show a claim, so the word covers those that it shows.
+    has_early_word: bool,
     /// The word lets the process sign before it has won.
     is_overridden: bool,
     /// The highest height that this process may have signed.
@@ -68,6 +70,7 @@ impl Starts {
             seen: claim,
             votes: BTreeSet::new(),
             is_taking_over: covered.is_some(),
+            has_early_word: false,
             is_overridden: false,
             signed_here: Height::ZERO,
             accounts,
@@ -134,14 +137,18 @@ impl Starts {
     pub fn handle_claim(&mut self, claim: Claim) {
         if self.is_news(claim) {
             self.seen = self.seen.max(claim);
-            self.stop("another process has started with this node's key");
+            if self.has_early_word {
+                self.take_over();
+            } else {
+                self.stop("another process has started with this node's key");
+            }
         }
     }
 
     /// Takes in a header that this key or its signer has signed.
     pub fn handle_header(&mut self, header: &Header) {
         let (height, on_disk) = (header.height, Height(self.accounts.under(header.signer)));
-        if self.is_taking_over {
+        if self.is_taking_over && !self.has_early_word {
             self.record.word = self.record.word.max(height.0);
         } else if height > self.signed_here.max(self.word()).max(on_disk) {
             self.stop("this node's key has signed a block on another disk");
@@ -166,6 +173,7 @@ impl Starts {
     /// A quorum has voted.
     pub fn win_round(&mut self) {
         self.votes.clear();
+        self.has_early_word = false;
         if self.stage == Stage::Third {
             return (self.stage, self.is_taking_over) = (Stage::Won, false);
         }
@@ -179,12 +187,15 @@ impl Starts {
     /// Takes the word. A process that takes over waits for its rounds, if a quorum `has_answered` it before.
     pub fn vouch(&mut self, word: Height, has_answered: bool) {
         if self.is_outdated() {
-            (self.stage, self.claim, self.is_taking_over) = (Stage::First, self.seen, true);
-            self.record.is_outdated = false;
-            self.record.covered = Some((self.seen.number, self.seen.nonce));
+            self.take_over();
         }
         self.is_overridden |= !(self.is_taking_over && has_answered);
         self.record.word = word.0;
+    }
+
+    /// The word that was just taken is the host's, from a time in which no witness could be asked.
+    pub fn handle_early_word(&mut self) {
+        self.has_early_word = self.stage == Stage::First;
     }
 
     /// Takes the word at a producer that asks no witnesses, and so wins no rounds.
@@ -219,12 +230,21 @@ impl Starts {
         claim == self.claim || is_adopted && claim.number == self.claim.number
     }
 
+    /// Begins the rounds anew, with the highest claim of this key.
+    fn take_over(&mut self) {
+        (self.stage, self.claim, self.is_taking_over) = (Stage::First, self.seen, true);
+        self.votes.clear();
+        self.record.is_outdated = false;
+        self.record.covered = Some((self.seen.number, self.seen.nonce));
+    }
+
     fn stop(&mut self, proof: &str) {
         if !self.is_outdated() {
             warn!("the data directory is outdated: {proof}");
         }
         (self.stage, self.is_taking_over, self.is_overridden) = (Stage::Outdated, false, false);
         self.votes.clear();
+        self.has_early_word = false;
         (self.record.is_outdated, self.record.covered) = (true, None);
     }
 }

@@ -144,6 +144,15 @@ fn the_last_release_can_use_a_directory_until_the_operator_commits() {
 }
 
 #[test]
+fn so_it_can_a_directory_that_the_next_release_has_created() {
+    let disk = FakeDisk::default();
+    let (store, _) =
+        Store::open(disk.clone(), label_of_the_next_release(), HISTORY, [0; 32]).unwrap();
+    TestBlock::at(1).deliver(&store).unwrap();
+    TestBlock::at(1).assert_held(&try_open(&disk).expect("the node cannot go back").0);
+}
+
+#[test]
 fn a_commit_that_loses_power_leaves_a_whole_directory_for_both_releases_or_for_the_next_alone() {
     let next = label_of_the_next_release();
     for steps in 0.. {

@@ -74,5 +74,12 @@ Load this file only if both are true, or two blocks can be confirmed at one heig
 Then reload it on every node, and go on publishing from height {next}.
 Once `rhizome status` is healthy, take `open = true` out of that line, and reload again."
     )?;
+    if above < status.refounded_above {
+        writeln!(
+            stdout(),
+            "The last refounding named height {}. This one opens the heights up to that again, so be sure that none was signed.",
+            status.refounded_above
+        )?;
+    }
     Ok(ExitCode::SUCCESS)
 }
