@@ -2,14 +2,18 @@
 
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::panic::resume_unwind;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 use std::{fmt, io, thread};
 
 use rhizome_mesh::{FetchFault, MemberAddress, Place, Roster, RosterDigest, RosterFetch, Time};
 use tracing::{info, warn};
 
-/// Sources that are silent are tried in turn for this long, since they may be starting too.
+/// Sources that are silent are tried again for this long, since they may be starting too.
 const TRY_FOR: Duration = Duration::from_secs(20);
+/// Each source is asked this long after the one before, so that a small roster comes only once.
+const HEAD_START: Duration = Duration::from_millis(100);
 /// Longer than any reply, so that one which is too long is not cut to a valid one.
 const BUFFER_LEN: usize = 2048;
 
@@ -49,33 +53,54 @@ pub fn look_up(contacts: &[MemberAddress]) -> Vec<SocketAddr> {
     contacts.iter().flat_map(MemberAddress::places).flat_map(addresses).collect()
 }
 
-/// Fetches the roster with this digest from the first of the `sources` that has it. Those need not be trusted. It blocks.
+/// Fetches the roster with this digest from the first of the `sources` that supplies it. Those need not be trusted, so
+/// none waits for another to end. It blocks.
 pub fn fetch_roster(
     sources: &[SocketAddr],
     digest: &RosterDigest,
 ) -> Result<Roster, BootstrapError> {
-    let started = Instant::now();
-    let mut faults = Vec::from_iter(sources.iter().map(|&at| (at, FetchFault::Silent.into())));
-    loop {
-        let is_open =
-            |fault: &Fault| matches!(fault, Fault::Fetch(FetchFault::Silent) | Fault::Io(_));
-        for (source, fault) in faults.iter_mut().filter(|(_, fault)| is_open(fault)) {
-            match fetch_from(*source, digest) {
-                Ok(roster) => {
-                    info!(%source, members = roster.len(), "fetched the roster");
-                    return Ok(roster);
-                }
-                Err(new) => *fault = new,
+    let (started, fetched) = (Instant::now(), OnceLock::new());
+    let ask = |source: SocketAddr| loop {
+        match fetch_from(source, digest, &fetched) {
+            Ok(roster) => {
+                fetched.get_or_init(|| (source, roster));
+                return Ok(());
             }
+            Err(Fault::Fetch(FetchFault::Silent) | Fault::Io(_))
+                if started.elapsed() < TRY_FOR && fetched.get().is_none() =>
+            {
+                thread::sleep(TRY_FOR / 100);
+            }
+            Err(fault) => return Err(fault),
         }
-        if started.elapsed() >= TRY_FOR || !faults.iter().any(|(_, fault)| is_open(fault)) {
-            return Err(BootstrapError(faults));
-        }
-        thread::sleep(TRY_FOR / 100);
-    }
+    };
+    let faults = thread::scope(|scope| {
+        let begin = |(index, &source): (usize, &SocketAddr)| {
+            thread::sleep(if index == 0 { Duration::ZERO } else { HEAD_START });
+            let spawn =
+                || (source, thread::Builder::new().spawn_scoped(scope, move || ask(source)));
+            fetched.get().is_none().then(spawn)
+        };
+        let asking = Vec::from_iter(sources.iter().enumerate().map_while(begin));
+        let fault = |(source, spawned): (_, io::Result<thread::ScopedJoinHandle<'_, _>>)| {
+            let ended = spawned
+                .map_err(Fault::Io)
+                .and_then(|asker| asker.join().unwrap_or_else(|panic| resume_unwind(panic)));
+            Some((source, ended.err()?))
+        };
+        asking.into_iter().filter_map(fault).collect()
+    });
+    let (source, roster) = fetched.into_inner().ok_or(BootstrapError(faults))?;
+    info!(%source, members = roster.len(), "fetched the roster");
+    Ok(roster)
 }
 
-fn fetch_from(source: SocketAddr, digest: &RosterDigest) -> Result<Roster, Fault> {
+/// Gives up once another source's roster has been `fetched`.
+fn fetch_from(
+    source: SocketAddr,
+    digest: &RosterDigest,
+    fetched: &OnceLock<(SocketAddr, Roster)>,
+) -> Result<Roster, Fault> {
     let any =
         if source.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     let socket = UdpSocket::bind(SocketAddr::new(any, 0))?;
@@ -83,7 +108,7 @@ fn fetch_from(source: SocketAddr, digest: &RosterDigest) -> Result<Roster, Fault
     let (started, mut buffer) = (Instant::now(), [0; BUFFER_LEN]);
     let now = || Time::ZERO + started.elapsed();
     let mut fetch = RosterFetch::new(now(), digest.clone(), rand::random());
-    loop {
+    while fetched.get().is_none() {
         while let Some(request) = fetch.poll_transmit(now())? {
             socket.send(&request)?;
         }
@@ -99,5 +124,27 @@ fn fetch_from(source: SocketAddr, digest: &RosterDigest) -> Result<Roster, Fault
                 if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
             Err(error) => return Err(error.into()),
         }
+    }
+    Err(FetchFault::Silent.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_silent_source_is_not_given_up_before_the_next_is_asked() {
+        let sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let sources = sockets.each_ref().map(|socket| socket.local_addr().unwrap());
+        let digest = "0123456789abcdef".parse().unwrap();
+        thread::spawn(move || fetch_roster(&sources, &digest));
+        let sender = |index: usize| sockets[index].recv_from(&mut [0; BUFFER_LEN]).unwrap().1;
+        let first = sender(0);
+        sender(1);
+        sockets[0].set_nonblocking(true).unwrap();
+        while sockets[0].recv(&mut [0; BUFFER_LEN]).is_ok() {}
+        sockets[0].set_nonblocking(false).unwrap();
+        // Each attempt has a socket of its own.
+        assert_eq!(sender(0), first);
     }
 }

@@ -3,19 +3,16 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{
-    Finality, Height, Member, MemberAddress, NoBlock, Origin, Positions, Roster, Schedule,
-};
+use rhizome_mesh::{Finality, Height, Member, MemberAddress, NoBlock, Origin, Positions, Roster};
 
-use crate::net::{Net, TURNS, address, bytes, members, roster};
+use crate::net::{Net, TURNS, address, members, roster};
 use crate::pins::link;
 
 /// The members are the nodes below this one, and the first produces.
-const SUBJECT: usize = 7;
+pub const SUBJECT: usize = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Kind {
+pub enum Kind {
     Member,
     Transport,
     Hidden,
@@ -25,7 +22,7 @@ enum Kind {
     InRing,
 }
 
-fn given(members: Vec<Member>, finality: Finality) -> Roster {
+pub fn given(members: Vec<Member>, finality: Finality) -> Roster {
     roster(members, TURNS).with_positions(Positions::Given).with_finality(finality)
 }
 
@@ -33,7 +30,7 @@ fn hide(member: &mut Member) {
     member.address = MemberAddress::default();
 }
 
-fn follow_openly(net: &mut Net, follower: usize, members: &[usize]) {
+pub fn follow_openly(net: &mut Net, follower: usize, members: &[usize]) {
     net.nodes[follower].config.openness.bootstrap = Some(vec![address(members[0])]);
     for &member in members {
         net.nodes[member].config.openness.followers = Some(2);
@@ -41,7 +38,7 @@ fn follow_openly(net: &mut Net, follower: usize, members: &[usize]) {
 }
 
 /// [`SUBJECT`] is of this kind, and its pins or parents are among nodes 5 and 6, or else node 0.
-fn layout(kind: Kind, finality: Finality) -> Net {
+pub fn layout(kind: Kind, finality: Finality) -> Net {
     let mut entries = members(SUBJECT + 1, 1);
     match kind {
         Kind::Member => {}
@@ -66,7 +63,7 @@ fn layout(kind: Kind, finality: Finality) -> Net {
 }
 
 /// The network with three blocks, which all nodes have.
-fn begun(mut net: Net) -> Net {
+pub fn begun(mut net: Net) -> Net {
     net.start_all();
     net.tell(0..net.nodes.len(), 1);
     net.vouch(0, 0);
@@ -76,7 +73,7 @@ fn begun(mut net: Net) -> Net {
 }
 
 /// Node 0 gets these blocks confirmed, as far as the network confirms any.
-fn extend(net: &mut Net, heights: RangeInclusive<u64>) {
+pub fn extend(net: &mut Net, heights: RangeInclusive<u64>) {
     for height in heights {
         net.tell(0..net.nodes.len(), height);
         net.produce(height);
@@ -85,7 +82,7 @@ fn extend(net: &mut Net, heights: RangeInclusive<u64>) {
     }
 }
 
-fn cut_off(net: &mut Net, island: &[usize]) {
+pub fn cut_off(net: &mut Net, island: &[usize]) {
     for (index, node) in net.nodes.iter_mut().enumerate() {
         node.side = island.contains(&index).into();
     }
@@ -100,7 +97,7 @@ fn lose_disks(net: &mut Net, nodes: &[usize]) {
     }
 }
 
-fn set_roster(net: &mut Net, nodes: &[usize], roster: &Roster) {
+pub fn set_roster(net: &mut Net, nodes: &[usize], roster: &Roster) {
     for &node in nodes {
         net.nodes[node].config.roster = Arc::new(roster.clone());
         let now = net.now;
@@ -247,10 +244,12 @@ fn a_transport_and_its_follower_take_no_word_of_newcomers_that_are_not_in_office
     assert_eq!([transport, follower].map(|node| net.request(node, 5)), ["404"; 2]);
 }
 
-/// Seven producers under the host's finality have 3 blocks. Five lose their disks, and are cut off from the other two.
-fn island_of_lost_disks(retain_blocks: usize) -> Net {
+/// Seven members under the host's finality have 3 blocks. Five lose their disks, and are cut off from the other two.
+fn island_of_lost_disks(retain_blocks: usize, has_writable_key: bool) -> Net {
     let mut net = Net::new(8, given(members(7, 1), Finality::Host));
-    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = retain_blocks);
+    for node in &mut net.nodes {
+        (node.config.retain_blocks, node.has_writable_key) = (retain_blocks, has_writable_key);
+    }
     [0, 1].into_iter().for_each(|pin| link(&mut net, pin, 7));
     let mut net = begun(net);
     cut_off(&mut net, &[5, 6]);
@@ -271,7 +270,7 @@ fn is_any_ready(net: &Net) -> bool {
 
 #[test]
 fn one_block_makes_no_island_of_lost_disks_ready_even_after_a_restart() {
-    let mut net = island_of_lost_disks(128);
+    let mut net = island_of_lost_disks(128, false);
     go_on(&mut net, 4..=4);
     assert!(!net.run_until(10_000, is_any_ready));
     (0..5).for_each(|node| net.start(node));
@@ -289,7 +288,7 @@ fn one_block_makes_no_island_of_lost_disks_ready_even_after_a_restart() {
 
 #[test]
 fn an_island_of_lost_disks_is_ready_once_it_has_a_whole_window() {
-    let mut net = island_of_lost_disks(8);
+    let mut net = island_of_lost_disks(8, false);
     go_on(&mut net, 4..=10);
     assert!(!net.run_until(6000, is_any_ready));
     extend(&mut net, 11..=11);
@@ -299,13 +298,32 @@ fn an_island_of_lost_disks_is_ready_once_it_has_a_whole_window() {
 #[test]
 fn a_follower_that_knows_of_blocks_takes_no_word_of_pins_that_may_be_founding() {
     for position_of_members in [None, Some(0)] {
-        let mut net = island_of_lost_disks(128);
+        let mut net = island_of_lost_disks(128, false);
         if let Some(position) = position_of_members {
             net.tell(0..5, position);
         }
         net.tell([7], 4);
         assert!(!net.run_until(20_000, |net| net.is_ready(7)), "{position_of_members:?}");
     }
+}
+
+fn assert_position_0_begins_no_chain(has_writable_key: bool) {
+    let mut net = island_of_lost_disks(128, has_writable_key);
+    net.tell(0..8, 0);
+    assert!(!net.run_until(20_000, is_any_ready), "it takes the chain for new");
+    assert_recovers(&mut net, 1, 1..=3);
+}
+
+#[test]
+fn keys_that_have_had_blocks_take_no_position_for_that_of_a_new_chain() {
+    assert_position_0_begins_no_chain(true);
+}
+
+/// Open: see `journal/bugs/jn9-empty-disks-are-ready.md`.
+#[test]
+#[should_panic(expected = "it takes the chain for new")]
+fn nor_do_keys_in_a_folder_that_keeps_no_record() {
+    assert_position_0_begins_no_chain(false);
 }
 
 #[test]
@@ -439,55 +457,4 @@ fn a_hidden_successor_finds_its_term_after_a_lost_disk() {
     net.produce(121);
     net.run(200);
     assert!(net.confirm(1, 121).is_safe());
-}
-
-#[test]
-fn an_open_follower_gets_the_confirmed_block_after_a_losers_header() {
-    for passes_names in [true, false] {
-        let (loser, follower) = (1, 5);
-        let roster = roster(members(5, 2), Schedule::Any).with_positions(Positions::Given);
-        let mut net = Net::new(6, roster);
-        follow_openly(&mut net, follower, &[loser, 2, 3]);
-        let mut net = begun(net);
-        net.nodes[follower].filter =
-            Some(Box::new(move |frame| passes_names || !matches!(frame, Frame::NamesWanted(..))));
-        net.tell(0..6, 4);
-        cut_off(&mut net, &[loser, follower]);
-        net.nodes[loser].filter = Some(Box::new(|frame| !matches!(frame, Frame::Piece(..))));
-        net.vouch(loser, 0);
-        assert_eq!(net.publish(loser, 4, bytes(4, 1000, 1)), Ok(()));
-        net.run(500);
-        net.stop(loser);
-        assert!(net.mesh(follower).header(Height(4)).is_some());
-        assert_eq!(net.publish(0, 4, bytes(4, 1000, 0)), Ok(()));
-        net.run(200);
-        let winner = net.confirm(0, 4).name();
-        net.run(6000);
-        cut_off(&mut net, &[]);
-        assert!(net.run_until(40_000, |net| net.is_ready(follower)));
-        // Only the witnesses' names let the block take the first header's place.
-        let is_rival = net.nodes[follower].disk.archive.contains_key(&winner);
-        assert_eq!(
-            (net.mesh(follower).has_stored(winner), is_rival),
-            (passes_names, !passes_names)
-        );
-    }
-}
-
-#[test]
-fn a_cancelled_block_keeps_no_open_follower_unready() {
-    for finality in [Finality::Witnesses, Finality::Host] {
-        for cancelling in [0..SUBJECT, SUBJECT..SUBJECT + 1] {
-            let mut net = begun(layout(Kind::OpenFollower, finality));
-            cut_off(&mut net, &[SUBJECT]);
-            extend(&mut net, 4..=4);
-            net.run(6000);
-            let (now, name) = (net.now, net.mesh(0).header(Height(4)).expect("a block").name());
-            cancelling.clone().for_each(|node| net.mesh(node).cancel(now, name));
-            cut_off(&mut net, &[]);
-            assert!(net.run_until(40_000, |net| net.is_ready(SUBJECT)), "{cancelling:?}");
-            assert!(!net.run_until(10_000, |net| !net.is_ready(SUBJECT)), "{cancelling:?}");
-            assert_eq!(net.undelivered(SUBJECT, [4]), usize::from(cancelling.contains(&SUBJECT)));
-        }
-    }
 }

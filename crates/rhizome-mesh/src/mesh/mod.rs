@@ -137,10 +137,7 @@ impl<B: Backend> Mesh<B> {
             loads: Loads::default(),
             producer: Producer::new(&config, &seed, &recovered),
             searches: Searches::default(),
-            strangers: strangers::Strangers::new(
-                (config.openness != Default::default())
-                    .then(|| Relay::new(&seed, config.roster.network_id())),
-            ),
+            strangers: strangers::Strangers::new(Relay::new(&seed, config.roster.network_id())),
             view: View::new(multicast.around().me, &seed),
             denials: Canvasses::for_denials(),
             highest_signed: None,

@@ -41,7 +41,9 @@ impl<B: Backend> Mesh<B> {
                 if let Some(neighbour) = self.multicast.neighbours().get(slot) {
                     self.view.join(slot, neighbour.id, neighbour.is_source());
                 }
-                if let Some(relay) = self.strangers.relay.as_mut().filter(|_| role.is_open()) {
+                if let Some(relay) =
+                    self.strangers.relay.as_mut().filter(|_| role.is_open() || role.is_pinned())
+                {
                     relay.join(slot);
                 }
             }

@@ -18,11 +18,13 @@ use crate::word::attestations::{Attesters, Relay};
 use crate::word::polls::Holdings;
 
 pub(super) struct Strangers {
-    /// Only at a node that is open to strangers.
+    /// It is out while the upkeep uses it.
     pub relay: Option<Box<Relay>>,
     /// As of the roster in force, the witnesses with this digest and this run of terms. A public lot takes a hash for
     /// each member.
     attesters: Option<((Digest, usize), Attesters)>,
+    /// See [`Attesters::offices`].
+    offices: Option<Vec<(Digest, Height)>>,
     /// As a witness. Each member with guests asks for one signature a second.
     signatures: Budget,
     /// The same for names, which must not use up the attestations' share.
@@ -30,18 +32,19 @@ pub(super) struct Strangers {
 }
 
 impl Strangers {
-    pub fn new(relay: Option<Relay>) -> Strangers {
+    pub fn new(relay: Relay) -> Strangers {
         let signatures = Budget::per_second(1000, 200);
         Strangers {
-            relay: relay.map(Box::new),
+            relay: Some(Box::new(relay)),
             attesters: None,
+            offices: None,
             signatures,
             name_signatures: Budget::per_second(1000, 200),
         }
     }
 
     pub fn handle_roster(&mut self) {
-        self.attesters = None;
+        (self.attesters, self.offices) = (None, None);
     }
 }
 
@@ -49,18 +52,47 @@ impl<B: Backend> Mesh<B> {
     fn attesters(&mut self) -> &Attesters {
         let (witnesses, known) = (self.epochs.office().witnesses, &mut self.strangers.attesters);
         let roster = self.table.roster();
-        let height = Holdings { table: &self.table, gate: &self.gate }.panel_height();
+        let height = self
+            .polls
+            .panel_height(&self.config, &Holdings { table: &self.table, gate: &self.gate });
         let chosen_by = (witnesses.digest(), roster.terms().run_of(height.0));
+        let choose = || {
+            if self.config.is_open_follower() {
+                Attesters::wished(roster, height)
+            } else {
+                Attesters::of(roster, witnesses, height)
+            }
+        };
         known.take_if(|(of, _)| *of != chosen_by);
-        &known.get_or_insert_with(|| (chosen_by, Attesters::of(roster, witnesses, height))).1
+        &known.get_or_insert_with(|| (chosen_by, choose())).1
+    }
+
+    /// Lets a stale follower go by another office, if its roster wishes for that in its own term or a later one. Only
+    /// witnesses in office sign, so a neighbour that names a false one gains nothing.
+    fn try_office(&mut self, now: Time, office: Digest) {
+        let (roster, own) =
+            (self.table.roster(), Holdings { table: &self.table, gate: &self.gate });
+        if self.polls.is_stale(now) {
+            let run_of = |height: Height| roster.terms().run_of(height.0);
+            let mut terms =
+                self.strangers.offices.get_or_insert_with(|| Attesters::offices(roster)).iter();
+            let term = terms
+                .find(|&&(of, first)| of == office && run_of(first) >= run_of(own.panel_height()));
+            if let Some(&(_, first)) = term {
+                self.polls.attested_term = first;
+            }
+        }
     }
 
     pub(super) fn review_strangers(&mut self, now: Time) {
-        let Some(mut relay) = self.strangers.relay.take_if(|relay| relay.has_peers()) else {
+        let me = self.multicast.around().me;
+        let takes_part =
+            self.config.is_open_follower() || self.roster().standing(me) == Standing::Public;
+        let Some(mut relay) = self.strangers.relay.take_if(|relay| takes_part && relay.has_peers())
+        else {
             return;
         };
         relay.set_attesters(self.attesters());
-        let me = self.multicast.around().me;
         if self.config.is_open_follower() {
             for (peer, challenge) in relay.poll_challenges(now, me, self.multicast.neighbours()) {
                 self.multicast.links().send_along(peer, &challenge);
@@ -178,9 +210,14 @@ impl<B: Backend> Mesh<B> {
     pub(super) fn handle_attestations(&mut self, now: Time, from: Sender, frame: Attestations) {
         // The roster may have changed since the last upkeep, and the polls' panel with it.
         let office = self.attesters().office;
-        let Some(relay) = self.strangers.relay.as_mut().filter(|_| office == frame.office) else {
+        let Some(relay) =
+            self.strangers.relay.as_mut().filter(|relay| relay.is_upstream(from.slot))
+        else {
             return;
         };
+        if office != frame.office {
+            return self.try_office(now, frame.office);
+        }
         let Ok(news) = relay.handle_attestations::<B>(now, from.slot, frame) else {
             return self.multicast.cut_off_forger(now, from.id);
         };

@@ -154,7 +154,10 @@ fn host_notes(status: &Status) -> Vec<String> {
 }
 
 /// What is wrong with single neighbours, the least trusted first, or else with this node's own line.
+/// Strangers do not count, since anybody can be one.
 fn blame(neighbours: &[PeerStatus]) -> Vec<String> {
+    let is_known = |peer: &&PeerStatus| peer.pinned || peer.standing != Standing::Follower;
+    let mut neighbours = Vec::from_iter(neighbours.iter().filter(is_known));
     let loss = |peer: &PeerStatus| peer.loss_in.max(peer.loss_out);
     let lossy = neighbours.iter().filter(|peer| loss(peer) > HEAVY_LOSS).count();
     if lossy > 1 && lossy * 2 > neighbours.len() {
@@ -163,7 +166,6 @@ fn blame(neighbours: &[PeerStatus]) -> Vec<String> {
             neighbours.len()
         )];
     }
-    let mut neighbours = Vec::from_iter(neighbours);
     neighbours.sort_by(|a, b| a.trust.total_cmp(&b.trust));
     let fault = |peer: &PeerStatus| {
         let (address, trust) = (label(peer), peer.trust);
@@ -314,7 +316,8 @@ fn print_peers(out: &mut impl Write, peers: &Peers) -> io::Result<()> {
             Standing::Public if peer.pinned => "  pinned",
             Standing::Public => "",
             Standing::Hidden => "  pinned, hidden",
-            Standing::Follower => "  pinned, follower",
+            Standing::Follower if peer.pinned => "  pinned, follower",
+            Standing::Follower => "  open follower",
         };
         let note = named(note, peer.name.as_ref());
         writeln!(
@@ -369,6 +372,12 @@ mod tests {
             stripes_in: 0,
             stripes_out: 0,
         }
+    }
+
+    #[test]
+    fn a_strangers_lossy_line_is_no_problem_and_a_pinned_followers_is() {
+        let follower = |pinned| PeerStatus { standing: Standing::Follower, pinned, ..peer(1, 0.9) };
+        assert_eq!([false, true].map(|pinned| blame(&[follower(pinned)]).len()), [0, 1]);
     }
 
     #[test]

@@ -51,6 +51,8 @@ const DISTRUST_FOR: Duration = Duration::from_secs(60);
 const SHORTCUT: u8 = 6;
 /// A request has this much more room than the witness's last answer took.
 const SPARE_ROOM: usize = 32;
+/// The most terms whose witnesses are worked out. Each may take a draw among all members.
+const MAX_TERMS: usize = 64;
 
 /// A neighbour has sent an attestation that its witness never signed.
 pub(crate) struct Forged;
@@ -81,12 +83,24 @@ impl Attesters {
         Attesters { office: std::array::from_fn(|at| hash[at]), set, voters }
     }
 
+    /// Those that the roster wishes for at a height. An open follower knows no epoch.
+    pub fn wished(roster: &Roster, height: Height) -> Attesters {
+        Attesters::of(roster, &roster.wish(height.0), height)
+    }
+
+    /// The office of each of the roster's last terms, with the term's first height.
+    pub fn offices(roster: &Roster) -> Vec<(Digest, Height)> {
+        let firsts = Vec::from_iter([0].into_iter().chain(roster.terms().edges()).map(Height));
+        let last = &firsts[firsts.len().saturating_sub(MAX_TERMS)..];
+        last.iter().map(|&first| (Attesters::wished(roster, first).office, first)).collect()
+    }
+
     pub fn seat_of(&self, key: &PublicKey) -> Option<u8> {
         self.set.keys().position(|seated| seated == *key)?.try_into().ok()
     }
 }
 
-/// A neighbour on an open link.
+/// A neighbour on an open or pinned link.
 #[derive(Default)]
 struct Peer {
     challenge: Option<Challenge>,
@@ -146,6 +160,11 @@ impl Relay {
 
     pub fn has_peers(&self) -> bool {
         self.peers.len() > 0
+    }
+
+    /// Whether this follower takes attestations from a neighbour.
+    pub fn is_upstream(&self, slot: Slot) -> bool {
+        self.upstream.is_some_and(|(upstream, _)| upstream == slot)
     }
 
     pub fn join(&mut self, slot: Slot) {
@@ -266,8 +285,7 @@ impl Relay {
         let offer = steps.filter(|&steps| is_fed && steps < MAX_STEPS).map(|steps| steps as u8);
         let holds = self.round.as_ref().map(|round| (round.root, round.seats()));
         let challenge = |(slot, _)| {
-            let is_upstream = self.upstream.is_some_and(|(upstream, _)| upstream == slot);
-            let holds = is_upstream.then(|| holds.unwrap_or_default());
+            let holds = self.is_upstream(slot).then(|| holds.unwrap_or_default());
             Some((neighbours.get(slot)?.id, Frame::Challenge(Challenge { token, offer, holds })))
         };
         self.peers.iter().filter_map(challenge).collect()
@@ -329,7 +347,7 @@ impl Relay {
         from: Slot,
         frame: Attestations,
     ) -> Result<Vec<(PublicKey, Time, Attestation)>, Forged> {
-        let is_asked = self.upstream.is_some_and(|(upstream, _)| upstream == from);
+        let is_asked = self.is_upstream(from);
         let tree = self.trees.iter().rfind(|tree| tree.root == frame.token);
         let Some(tree) = tree.filter(|_| is_asked && frame.office == self.attesters.office) else {
             return Ok(Vec::new());

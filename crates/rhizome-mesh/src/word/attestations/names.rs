@@ -166,7 +166,7 @@ impl Relay {
         from: Slot,
         (topic, names): (NameTopic, Vec<SignedName>),
     ) -> Result<(), Forged> {
-        let is_asked = self.upstream.is_some_and(|(upstream, _)| upstream == from);
+        let is_asked = self.is_upstream(from);
         names
             .into_iter()
             .filter(|_| is_asked)

@@ -81,6 +81,8 @@ pub(crate) struct Polls {
     grapevine: Option<Grapevine>,
     /// What the panels were chosen by: the epoch, whether this node is in office, and the run of terms.
     chosen_by: (Digest, bool, usize),
+    /// At an open follower: a height of the term whose witnesses its neighbours bring attestations of.
+    pub attested_term: Height,
     /// A stamp is a time plus this, so that an answer to an earlier process fits no poll.
     offset: u64,
     /// The same for the clock of this node's vouchers. It never changes.
@@ -112,6 +114,7 @@ impl Polls {
             dependence: BTreeMap::new(),
             grapevine: None,
             chosen_by: Default::default(),
+            attested_term: Height::ZERO,
             offset,
             clock_offset: offset.swap_bytes(),
             turn: OWN_TURN,
@@ -130,7 +133,7 @@ impl Polls {
         office: Office<'_>,
         own: &Holdings<'_>,
     ) {
-        let height = own.panel_height();
+        let height = self.panel_height(config, own);
         self.review_range(own.table);
         self.dependence.retain(|key, _| config.pins.iter().any(|pin| pin.key == *key));
         self.chosen_by = chosen_by(config, office, height);
@@ -138,6 +141,15 @@ impl Polls {
         let drawn = panel.is_drawn(config, height).then_some(&panel);
         self.seat_grapevine(now, drawn, drawn.is_some_and(|panel| panel.may_vouch(config, height)));
         self.seat(now, panel);
+    }
+
+    /// The height whose members this node goes by.
+    pub fn panel_height(&self, config: &Config, own: &Holdings<'_>) -> Height {
+        own.panel_height().max(if config.is_open_follower() {
+            self.attested_term
+        } else {
+            Height::ZERO
+        })
     }
 
     fn review_range(&mut self, table: &Table) {
@@ -432,7 +444,7 @@ impl Polls {
     ) {
         let cut_off = around.cut_off_members(&config.roster);
         self.asker.cut_off = cut_off.into_iter().map(|id| config.roster.member(id).key).collect();
-        if self.chosen_by != chosen_by(config, office, own.panel_height()) {
+        if self.chosen_by != chosen_by(config, office, self.panel_height(config, own)) {
             self.handle_roster(now, (config, around), office, own);
         } else if self.is_second_hand() {
             let everybody = self.witnesses.panel.everybody.take();

@@ -81,7 +81,7 @@ impl Panel {
             (is_host && roster.public_len() < 2 && roster.standing(me) != Standing::Follower)
                 .then(|| WitnessSet::of_equals(roster.in_term(height.0).map(|member| member.key)));
         if config.is_open_follower() {
-            let Attesters { office, voters, .. } = Attesters::of(roster, office.witnesses, height);
+            let Attesters { office, voters, .. } = Attesters::wished(roster, height);
             Panel::new(
                 if is_host { Basis::Sample } else { Basis::Attestations(office) },
                 voters,

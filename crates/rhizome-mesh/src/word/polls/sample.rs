@@ -19,6 +19,8 @@ pub(crate) struct Sample {
     pub(super) seed: [u8; 32],
     /// This node keeps blocks only in memory. If its fellows do too, all are empty after a common restart.
     is_diskless: bool,
+    /// This node's key had had a block before the start, whatever its disk holds.
+    has_had_blocks: bool,
     is_unproven: bool,
     /// The disk has been told that it is unproven.
     is_marked: bool,
@@ -30,6 +32,7 @@ impl Sample {
         Sample {
             seed: blake3::derive_key("rhizome 1 sample", secret),
             is_diskless: recovered.origin == Origin::Memory,
+            has_had_blocks: recovered.has_had_blocks,
             is_unproven: recovered.is_unproven || recovered.lowest.is_none(),
             is_marked: recovered.is_unproven,
             is_empty: true,
@@ -48,7 +51,7 @@ impl Sample {
     /// Whether the chain may have no block yet. A node that has no position cannot tell.
     pub(super) fn may_be_new(&self, table: &Table) -> bool {
         let position = table.position();
-        position.is_known() && (self.is_diskless || position.may_be_new())
+        !self.has_had_blocks && position.is_known() && (self.is_diskless || position.may_be_new())
     }
 
     /// Whether this node's own answers list no block, so that askers take it for empty.
