@@ -8,6 +8,6 @@
 
 **Fix.** The witnesses' signed names say which block to seek by hash, or whose votes the cancel excuses. A judge's refusal goes the same way.
 
-**Test.** `a_cancelled_block_keeps_no_open_follower_unready` in `crates/rhizome-lab/tests/control_plane/word.rs`.
+**Test.** `a_cancelled_block_keeps_no_open_follower_unready` in `crates/rhizome-lab/tests/control_plane/open_followers.rs`.
 
 **Cost.** As for OF1. Behind nodes of 0.6.0, the follower's own cancel still keeps it unready.

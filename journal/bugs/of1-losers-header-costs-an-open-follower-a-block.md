@@ -9,6 +9,6 @@
 **Fix.** Witnesses sign the name of their block at a height on request, and followers pass wishes up and names down (`word/attestations/names.rs`). The block that most name takes the first header's place (`contenders.rs`).
 If no names come within 3 s, as behind 0.6.0, the follower seeks the listed block and then each rival whose header it has seen.
 
-**Test.** `an_open_follower_gets_the_confirmed_block_after_a_losers_header` in `crates/rhizome-lab/tests/control_plane/word.rs`, with names and without.
+**Test.** `an_open_follower_gets_the_confirmed_block_after_a_losers_header` in `crates/rhizome-lab/tests/control_plane/open_followers.rs`, with names and without.
 
 **Cost.** Four new frames, which go only while a follower is stuck. Without names, a follower can take a loser that a neighbour holds if no neighbour supplies the winner during one search.
