@@ -1,6 +1,7 @@
 //! A producer guards just those of its blocks that may exist nowhere else.
 
-use rhizome_mesh::Height;
+use rhizome_mesh::wire::Frame;
+use rhizome_mesh::{Height, Positions};
 
 use crate::net::{Net, TURNS, bytes, members, roster};
 use crate::store::Store;
@@ -70,4 +71,23 @@ fn a_producer_with_a_new_disk_neither_waits_for_the_blocks_that_it_fetches_nor_a
     net.start(0);
     net.run(10_000);
     assert_eq!((net.unconfirmed(0), net.nodes[0].disk.set_aside.len()), (0, 0));
+}
+
+#[test]
+fn a_block_whose_height_the_witnesses_have_pruned_during_a_short_cut_is_not_spare() {
+    let mut net = Net::new(5, roster(members(5, 2), TURNS).with_positions(Positions::Trusted));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 4);
+    net.start_all();
+    // The producer hears no inventory in time, as when receipts overtake them.
+    for node in &mut net.nodes[1..] {
+        node.filter = Some(Box::new(|frame| !matches!(frame, Frame::Inventory(_))));
+    }
+    net.nodes[0].side = 1;
+    net.produce(1);
+    crate::chain(&mut net, (2..=90).step_by(2), 50, &[]);
+    net.run(500);
+    assert!(net.nodes[1..].iter().all(|node| node.disk.floor > 1));
+    net.nodes[0].side = 0;
+    assert!(net.run_until(10_000, |net| !net.nodes[0].disk.abandoned.is_empty()));
+    assert_eq!(net.nodes[0].disk.abandoned, [(1, false)].into(), "the only copy is spare");
 }

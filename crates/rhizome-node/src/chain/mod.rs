@@ -45,7 +45,7 @@ pub use self::receipts::Confirmation;
 use self::receipts::{Call, MAX_WAITING, Receipts};
 use self::stability::{Calms, Moment};
 use self::unconfirmed::Unconfirmed;
-use self::wire::{CLOSED, DECLINED, Giver, History, KEPT, MAX_RUNS, Said, Seeker};
+use self::wire::{CLOSED, DECLINED, Giver, History, KEPT, MAX_RUNS, PRUNED, Said, Seeker};
 pub(crate) use self::witnesses::cannot_reach_its_witnesses;
 use self::witnesses::{Witnesses, office_of};
 use crate::store::{Ledger, Start};
@@ -330,6 +330,9 @@ impl Confirmer {
                         Some(BlockName { hash: hash.into(), ..name })
                     }
                     Some(held) => records.vouches_for(held).then_some(held),
+                    None if seeker.reads_calms && mesh.is_closed(name.height) => {
+                        Some(BlockName { hash: PRUNED.into(), ..name })
+                    }
                     None => {
                         mesh.declines(name).then(|| BlockName { hash: DECLINED.into(), ..name })
                     }

@@ -25,6 +25,8 @@ const IN_REACH_FOR: Duration = Duration::from_secs(25);
 pub(super) struct Say {
     /// Otherwise the node has a rival, has closed the height, or declines the block.
     pub is_copy: bool,
+    /// The node takes no block at this height any more, so its refusal says nothing of this one.
+    pub is_over: bool,
     /// The node has stored the block, although it has closed the height.
     pub is_kept: bool,
     pub office: Digest,
@@ -63,6 +65,13 @@ impl Prospects {
                 mesh.header(height).is_none_or(|header| !mesh.rules_out(header.name())),
                 (height, may_have_used),
             )
+    }
+
+    /// Whether the witnesses that have refused the block while its height was open leave too few to confirm it.
+    pub fn is_turned_down(&self, witnesses: &Witnesses, height: (Height, bool)) -> bool {
+        let has_refused = |say: &Say| !say.is_copy && !say.is_over && witnesses.are_in(say.office);
+        let might_store = |member: &PublicKey| !self.says.get(member).is_some_and(has_refused);
+        witnesses.weight(&|_| true) > 0 && !witnesses.confirm(&might_store, true, height)
     }
 
     /// Whether a quorum has the block, and such nodes leave too few for `publish_copies`.

@@ -24,7 +24,7 @@ use tracing::warn;
 
 use super::prospects::{Prospects, Say};
 use super::receipts::MAX_WAITING;
-use super::wire::{CLOSED, DECLINED, KEPT};
+use super::wire::{CLOSED, DECLINED, KEPT, PRUNED};
 use super::witnesses::Witnesses;
 
 /// How often the guarded blocks are listed anew, and their receipts asked for.
@@ -178,13 +178,13 @@ impl Unconfirmed {
         for name in names {
             let Some(block) = self.blocks.get_mut(&name.height) else { continue };
             let is_copy = *name == block.name;
-            block
-                .prospects
-                .record(from, Say { is_copy, is_kept: name.hash.0 == KEPT, office, at: now });
+            let is_over = [CLOSED, KEPT, PRUNED].contains(&name.hash.0);
+            let say = Say { is_copy, is_over, is_kept: name.hash.0 == KEPT, office, at: now };
+            block.prospects.record(from, say);
             if !is_copy {
                 block.judge_at = now;
             }
-            let is_rival = !is_copy && ![CLOSED, DECLINED, KEPT].contains(&name.hash.0);
+            let is_rival = !is_copy && !is_over && name.hash.0 != DECLINED;
             if is_rival && witnesses.contains(&from) && witnesses.are_in(office) {
                 block.with_rivals.insert(from);
                 block.is_beaten = witnesses.are_blocked_by(&|key| block.with_rivals.contains(key));
@@ -268,9 +268,10 @@ impl Unconfirmed {
             {
                 hopeless.push(height);
             }
+            // Release 0.6.0 declines a height that it has pruned too, and only these signs show that.
             let is_turned_down = || {
                 !block.was_cut_off
-                    && prospects.lack_a_quorum(judges, at, &|_| false)
+                    && prospects.is_turned_down(judges.1, at)
                     && !judges.0.is_left_behind(height)
                     && !judges.0.is_pruned_by_most(height)
             };

@@ -33,6 +33,8 @@ const HISTORY_LEN: usize =
 
 /// In place of a receipt's hash: the sender will store no block unasked at this height.
 pub const DECLINED: [u8; 32] = [0; 32];
+/// As [`DECLINED`], because the sender has pruned the height. It may never have seen the block.
+pub const PRUNED: [u8; 32] = [0xfd; 32];
 /// In place of a receipt's hash: the sender will never give a receipt at this height.
 pub const CLOSED: [u8; 32] = [0xff; 32];
 /// As [`CLOSED`], and the sender has stored the block that it was asked about.
@@ -41,7 +43,7 @@ pub const KEPT: [u8; 32] = [0xfe; 32];
 #[derive(Debug, PartialEq, Eq)]
 pub enum Said<'a> {
     /// The sender has synced these blocks, each as the one block of its height, unless the hash is [`DECLINED`],
-    /// [`CLOSED`] or [`KEPT`]. The number is the stamp of the request, if that had one.
+    /// [`PRUNED`], [`CLOSED`] or [`KEPT`]. The number is the stamp of the request, if that had one.
     Receipts(Giver, Option<u64>, Vec<BlockName>),
     /// Asks for the receipts at the heights of these blocks. The number is a stamp.
     ReceiptsRequest(Seeker, Option<u64>, Vec<BlockName>),
@@ -57,7 +59,8 @@ pub enum Said<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Seeker {
     pub epoch: Digest,
-    /// It reads receipts that name a [calm](Giver::calm), which release 0.6.0 ignores.
+    /// It reads receipts that name a [calm](Giver::calm), which release 0.6.0 ignores, and [`PRUNED`], which that
+    /// would take for a rival.
     pub reads_calms: bool,
 }
 
