@@ -11,7 +11,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::Ordering;
 
 use bytes::{Buf, Bytes};
 use rhizome_mesh::BlockName;
@@ -96,17 +95,15 @@ impl Store {
     pub fn has_room_to_abandon(&self, room: usize) -> bool {
         let marks = self.abandoned.lock();
         let kept = marks.values().filter(|mark| !mark.is_spare).map(|mark| mark.bytes);
-        let has_room = kept.clone().count() < MAX_BLOCKS && kept.sum::<u64>() < room as u64;
-        self.lacks_room_to_abandon.store(!has_room, Ordering::SeqCst);
-        has_room
+        kept.clone().count() < MAX_BLOCKS && kept.sum::<u64>() < room as u64
     }
 
-    /// While there is no such room, lets go of the blocks whose marks the operator has deleted.
+    /// Lets go of the blocks whose marks the operator has deleted.
     pub fn review_abandoned(&self) -> io::Result<()> {
-        if !self.lacks_room_to_abandon.load(Ordering::SeqCst) {
+        let known = self.abandoned.lock().clone();
+        if known.is_empty() {
             return Ok(());
         }
-        let known = self.abandoned.lock().clone();
         let listed = marks(&self.disk.list(BLOCKS)?);
         for (height, mark) in known.into_iter().filter(|(height, _)| !listed.contains_key(height)) {
             // A listing can miss a file that is being replaced.

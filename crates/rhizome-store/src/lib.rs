@@ -188,7 +188,6 @@ pub struct Store {
     sound_by_hash: Mutex<BTreeSet<BlockName>>,
     /// The blocks that have marks, by height. No other lock is taken while this is held.
     abandoned: Mutex<BTreeMap<u64, abandoned::Mark>>,
-    lacks_room_to_abandon: AtomicBool,
     segments: Mutex<Segments>,
     evidence: Mutex<evidence::Folder>,
     /// The heights whose files may need removing once the floor has passed them.
@@ -282,7 +281,6 @@ impl Store {
             rival_files: Mutex::default(),
             sound_by_hash: Mutex::default(),
             abandoned: Mutex::default(),
-            lacks_room_to_abandon: AtomicBool::new(false),
             segments: Mutex::default(),
             evidence: Mutex::default(),
             leftovers: Mutex::default(),

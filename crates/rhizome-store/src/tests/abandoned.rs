@@ -128,3 +128,13 @@ fn a_block_that_is_confirmed_after_all_is_pruned_like_any_other() {
     assert_eq!((served(&store), served(&open(&disk))), (vec![2], vec![2]));
     assert_eq!(disk.list("blocks").unwrap().len(), 2);
 }
+
+#[test]
+fn deleting_a_mark_frees_its_block_although_there_is_room() {
+    let (disk, store) = delivered([]);
+    abandon(&store, 1..=2, false);
+    let mark = blocks::rival_file_name(TestBlock::at(1).header.name()) + ".abandoned";
+    disk.remove(&mark).unwrap();
+    store.review_abandoned().unwrap();
+    assert_eq!((served(&store), disk.list("blocks").unwrap().len()), (vec![2], 2));
+}

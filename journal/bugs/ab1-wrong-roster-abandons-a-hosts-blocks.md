@@ -1,4 +1,4 @@
-# Under the host's finality, a start with a wrong roster abandons every block of the producer
+# AB1. Under the host's finality, a start with a wrong roster abandons every block of the producer
 
 **Status:** fixed. **Found by:** an outside tester of 0.6.0, on real processes.
 
