@@ -62,12 +62,12 @@ impl Store {
         damaged.map(|(&height, _)| height).filter(|&at| ledger.delivered(at).is_some()).collect()
     }
 
-    /// The newest block that has not been read since the start.
-    pub fn newest_unread(&self) -> Option<BlockName> {
+    /// So many of the newest blocks that have not been read since the start, with their sizes.
+    pub fn newest_unread(&self, most: usize) -> Vec<(BlockName, usize)> {
         let (ledger, unsound) = (self.ledger(), self.unsound.lock());
-        let (&height, _) =
-            unsound.iter().rfind(|(_, condition)| **condition == Condition::Unread)?;
-        ledger.own(height).map(Header::name)
+        let unread = unsound.iter().rev().filter(|(_, condition)| **condition == Condition::Unread);
+        let headers = unread.filter_map(|(&height, _)| ledger.own(height));
+        headers.take(most).map(|header| (header.name(), header.size)).collect()
     }
 
     /// The blocks that count as held, although the folder shows no whole file of theirs. This is only a

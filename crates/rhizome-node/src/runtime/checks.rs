@@ -1,6 +1,6 @@
 //! The reads that nobody asks for, which keep the mesh's table in line with the disk.
 //!
-//! Each round reads one block that has not been read since the start, and one that the mesh lacks although
+//! Each round reads a large block or some small ones that have not been read since the start, and one that the mesh lacks although
 //! the log has it. That is a block whose last read failed, or a rival whose header has been listed since.
 //! Now and then the folder is listed too, which shows the files that have vanished since they were read.
 //! Bytes may also go bad in place, so all blocks are read again in turn, from the device and at a pace that no disk feels.
@@ -20,6 +20,8 @@ const SCRUB_EVERY: Duration = Duration::from_secs(50);
 /// A larger block takes several rounds, which holds the disk to 750 kB/s. So a pass over 35 MB takes under a minute,
 /// and one over 1 GiB 25 minutes.
 const SCRUBBED_IN_A_ROUND: usize = 256 << 10;
+/// A smaller block counts as this large, which holds the disk to 46 reads a second.
+const LEAST_READ: usize = 16 << 10;
 
 #[derive(Default)]
 pub struct Checks {
@@ -43,8 +45,13 @@ struct Scrub {
 }
 
 impl Scrub {
-    /// The block to read in this round.
-    fn next(&mut self, now: Time, ledger: &Ledger, is_disk_wanted: bool) -> Option<BlockName> {
+    /// The first block to read in this round, with its size.
+    fn next(
+        &mut self,
+        now: Time,
+        ledger: &Ledger,
+        is_disk_wanted: bool,
+    ) -> Option<(BlockName, usize)> {
         if self.rounds_to_rest > 0 {
             self.rounds_to_rest -= 1;
             return None;
@@ -60,7 +67,14 @@ impl Scrub {
             }
             return None;
         };
-        self.take(name, size, is_disk_wanted)
+        self.take(name, size, is_disk_wanted).map(|name| (name, size))
+    }
+
+    /// The further blocks that fit a round which has begun with so many bytes.
+    fn fill(&mut self, first: usize) -> Vec<BlockName> {
+        let names = fitting(first, self.left.iter().rev().map(|(&name, &size)| (name, size)));
+        names.iter().for_each(|name| _ = self.left.remove(name));
+        names
     }
 
     /// A block gives way to live ones for up to as long as it would rest afterwards, and then rests that much less.
@@ -77,6 +91,16 @@ impl Scrub {
     }
 }
 
+/// As many of these blocks as fit a round beside its `first` bytes.
+fn fitting(first: usize, blocks: impl Iterator<Item = (BlockName, usize)>) -> Vec<BlockName> {
+    let mut bytes = first.max(LEAST_READ);
+    let fitting = blocks.take_while(|&(_, size)| {
+        bytes += size.max(LEAST_READ);
+        bytes <= SCRUBBED_IN_A_ROUND
+    });
+    fitting.map(|(name, _)| name).collect()
+}
+
 impl Checks {
     pub fn handle_timeout(&mut self, now: Time, mesh: &mut Mesh, shared: &Shared) {
         if now < self.next_at {
@@ -88,9 +112,21 @@ impl Checks {
             self.list_at = now + LIST_EVERY;
             reader.check_folder();
         }
-        let scrubbed = || self.scrub.next(now, &store.ledger(), mesh.awaits_live_block(now));
-        if let Some(name) = store.newest_unread().or_else(scrubbed) {
+        // A slow disk gets one read in a round, so that no neighbour's read waits behind many.
+        let is_idle = reader.waiting() == 0;
+        let unread = store.newest_unread(SCRUBBED_IN_A_ROUND / LEAST_READ);
+        if let Some((&(name, size), others)) = unread.split_first() {
             reader.check(name);
+            let others = others.iter().copied().filter(|_| is_idle);
+            fitting(size, others).into_iter().for_each(|name| reader.check(name));
+        } else {
+            let next = self.scrub.next(now, &store.ledger(), mesh.awaits_live_block(now));
+            if let Some((name, size)) = next {
+                reader.check(name);
+                if is_idle {
+                    self.scrub.fill(size).into_iter().for_each(|name| reader.check(name));
+                }
+            }
         }
 
         let ledger = store.ledger();
@@ -145,6 +181,27 @@ mod tests {
         let seconds = CHECK_A_BLOCK_EVERY.as_secs_f64() * reads(8 << 20, |_| false)[9] as f64;
         assert!(f64::from(9 * (8 << 20)) / seconds < 0.8e6);
         assert_eq!(reads(200_000, |_| true), Vec::from_iter(0..10));
+    }
+
+    #[test]
+    fn a_thousand_small_blocks_are_read_within_half_a_minute() {
+        let name = |height| BlockName { height: Height(height), hash: Default::default() };
+        let left = (1..=1000).map(|height| (name(height), 1000)).collect();
+        let mut scrub = Scrub { began_at: Some(Time::ZERO), left, ..Scrub::default() };
+        let rounds = Vec::from_iter(std::iter::from_fn(|| {
+            let (_, size) = scrub.next(Time::ZERO, &Ledger::default(), false)?;
+            Some(1 + scrub.fill(size).len())
+        }));
+        assert_eq!((rounds.iter().sum::<usize>(), rounds.iter().max()), (1000, Some(&16)));
+        assert!((CHECK_A_BLOCK_EVERY * rounds.len() as u32).as_secs() < 30);
+    }
+
+    /// See `journal/bugs/jn13-rotten-large-file-goes-unseen.md`.
+    #[test]
+    #[should_panic(expected = "a pass takes")]
+    fn a_window_of_large_blocks_is_read_within_five_minutes() {
+        let pass = CHECK_A_BLOCK_EVERY * 128 * reads(8 << 20, |_| false)[1] as u32;
+        assert!(pass.as_secs() < 300, "a pass takes {pass:?}");
     }
 
     #[test]
