@@ -213,3 +213,24 @@ fn under_a_clock_rounds_that_never_began_push_no_block_out_of_the_window() {
 fn nor_do_they_with_more_bytes_than_young_blocks_may_take() {
     assert_eq!(kept_beside_unused_rounds(16, (4, 8 << 20)), RETAIN, "the junk has filled the tail");
 }
+
+/// See `journal/bugs/mn2-announced-block-is-pruned-at-once.md`.
+#[test]
+#[should_panic(expected = "is pruned as soon as it is announced")]
+fn without_young_blocks_one_that_comes_late_can_still_be_read_at_once() {
+    let mut net = started(&[0; 4]);
+    net.stop(3);
+    chain(&mut net, 1..=40, 100, &[]);
+    net.nodes[3].sync_ms = 300;
+    net.start(3);
+    for height in 41..=100 {
+        chain(&mut net, [height], 100, &[]);
+        let disk = &net.nodes[3].disk;
+        for (height, &at) in disk.delivered.range(..=disk.floor) {
+            assert!(
+                net.now - at > Duration::from_secs(1),
+                "{height} is pruned as soon as it is announced"
+            );
+        }
+    }
+}

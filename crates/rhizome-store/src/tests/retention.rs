@@ -108,3 +108,20 @@ fn blocks_that_are_never_finished_do_not_pile_up() {
     open(&disk);
     assert_eq!(disk.list("blocks").unwrap(), []);
 }
+
+/// See `journal/bugs/cr8-pruning-voids-a-fresh-cursor.md`.
+#[test]
+#[should_panic(expected = "no event has followed the cursor")]
+fn prunings_that_are_no_events_leave_the_last_cursor_good() {
+    let heights = || (1..=2 * super::HISTORY).map(|index| index * 10);
+    let (_, store) = super::delivered([]);
+    for block in heights().map(super::TestBlock::at) {
+        store.deliver(&block.header, std::slice::from_ref(&block.bytes), &block.manifests).unwrap();
+    }
+    let mut position = store.ledger().last_index();
+    for height in heights() {
+        store.record(|changes| changes.prune(height, height - 10)).unwrap();
+    }
+    let next = store.ledger().advance(&mut position);
+    assert!(matches!(next, Ok(None)), "no event has followed the cursor");
+}
