@@ -51,6 +51,7 @@ mod links;
 
 // A block's way in, from this node or from its neighbours.
 mod intake;
+mod invitations;
 mod material;
 mod verify;
 

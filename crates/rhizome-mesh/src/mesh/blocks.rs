@@ -36,9 +36,7 @@ impl<B: Backend> Mesh<B> {
                     tracing::warn!(from, to, "the watermark has passed these heights undelivered");
                     self.multicast.counters_mut().misses += 1;
                 }
-                table::Change::LeftWindow(generations) => {
-                    self.loads.handle_left_window(generations)
-                }
+                table::Change::LeftWindow(len) => self.loads.handle_left_window(len),
                 table::Change::Live(id, born) => self.go_live(now, id, born),
                 table::Change::Conflict(first, second) => self.handle_rival_header(&first, &second),
                 table::Change::Event(Event::Rival(block)) => {
@@ -164,8 +162,10 @@ impl<B: Backend> Mesh<B> {
         }) else {
             let stored = answers::feedback(now, from, feedback, (table, transfers), &mut links);
             if let Some(header) = stored {
-                self.loads.request(now, header.name(), header.fields().geometry.sources(), from);
+                self.loads.request(now, header.name(), header.block_len(), from);
                 self.begin_loads(now);
+            } else {
+                self.loads.withdraw(from.slot, feedback);
             }
             return;
         };
@@ -179,7 +179,7 @@ impl<B: Backend> Mesh<B> {
             if name.height > self.table.floor() {
                 self.events.push_back(Event::Load { name });
             } else {
-                self.loads.end(name);
+                self.loads.end(name, None);
             }
         }
     }
@@ -235,7 +235,8 @@ impl<B: Backend> Mesh<B> {
     /// The disk's answer to [`Event::Load`]. A block that could not be read is fetched again.
     pub fn handle_loaded(&mut self, now: Time, name: BlockName, stored: Option<Block>) {
         let stored = stored.filter(|block| block.name() == name && block.is_whole());
-        let asker = self.loads.end(name).and_then(|id| self.multicast.neighbours().slot_of(id));
+        let asker = self.loads.end(name, stored.as_ref().map(|block| block.header.block_len()));
+        let asker = asker.and_then(|id| self.multicast.neighbours().slot_of(id));
         // A block that is kept for no peer would be the first to be evicted, before its offer is answered.
         let asker = asker.or(self.searches.reader(name));
         if let Some(block) = &stored {

@@ -67,6 +67,7 @@ impl<B: Backend> Mesh<B> {
     /// An archive's answer to an [`Event::Load`]. The host may never have delivered the block, so it goes the way of one
     /// that has come from a neighbour.
     pub fn handle_archived(&mut self, now: Time, name: BlockName, block: Option<Block>) {
+        let len = block.as_ref().map(|block| block.header.block_len());
         if let Some(block) = block.filter(|block| block.name() == name && block.is_whole()) {
             if name.height <= self.table.floor() || self.table.held(name) == Some(&block.header) {
                 return self.handle_loaded(now, name, Some(block));
@@ -81,7 +82,7 @@ impl<B: Backend> Mesh<B> {
                 self.table.load(now, block, self.searches.reader(name), &mut self.multicast);
             }
         }
-        self.loads.end(name);
+        self.loads.end(name, len);
         self.searches.handle_loaded(now, name, None);
         self.search(now, name);
     }
@@ -184,7 +185,8 @@ impl<B: Backend> Mesh<B> {
             .chain(self.searches.generators(name))
             .filter(|generators| !generators.is_empty())
             .peekable();
-        if known.peek().is_none() && self.loads.begin(now, name, usize::MAX, from) {
+        let len = self.table.held(name).map(SignedHeader::block_len);
+        if known.peek().is_none() && self.loads.begin(now, name, len, from) {
             self.events.push_back(Event::Load { name });
         }
         for generators in known.collect::<BTreeSet<_>>() {

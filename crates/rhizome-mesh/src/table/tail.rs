@@ -206,8 +206,7 @@ impl Table {
             .below();
         if edge > self.edge() {
             let passed = self.within(self.edge().plus(1)..=edge);
-            let passed =
-                Vec::from_iter(passed.map(|entry| entry.header.fields().geometry.sources()));
+            let passed = Vec::from_iter(passed.map(|entry| entry.header.block_len()));
             self.changes.extend(passed.into_iter().map(super::Change::LeftWindow));
         }
         let (me, is_guarding) = (self.me, self.guard.is_on);

@@ -5,14 +5,11 @@ use rhizome_link::Time;
 
 use super::Multicast;
 use crate::backend::Backend;
+use crate::invitations;
 use crate::job::BlockId;
-use crate::neighbourhood::Neighbourhood;
 use crate::slot::{PerSlot, Slot, SlotSet};
-use crate::time::{ON_TIME, Timer};
-use crate::transfer::{Review, Transfer};
-
-/// A node that is behind its socket invites no more holders of a missed block at first.
-const FEW_HOLDERS: usize = 3;
+use crate::time::Timer;
+use crate::transfer::Review;
 
 /// What may be requested until the next review.
 pub struct Pulls {
@@ -25,15 +22,16 @@ pub struct Pulls {
 }
 
 impl<B: Backend> Multicast<B> {
-    /// Invites the `holders` of an unfinished block into its transfer. If it was missed, and half as many are `lackers`
+    /// Invites `holders` of an unfinished block into its transfer. If it was missed, and half as many are `lackers`
     /// too, the node shares the block with those.
     pub fn invite(&mut self, now: Time, id: BlockId, holders: SlotSet, lackers: SlotSet) {
+        let invited = invitations::choose(now, id, holders, &self.transfers, &self.around);
         let (Some(transfer), around) = (self.transfers.find_mut(id), &self.around) else { return };
-        if around.congestion.is_behind(now) && transfer.block().born().is_none() {
-            return invite_few(now, transfer, holders, around);
-        }
-        holders.iter().for_each(|slot| transfer.invite(now, slot, true, around));
-        if transfer.block().born().is_none() && (1..=lackers.len() * 2).contains(&holders.len()) {
+        invited.iter().for_each(|slot| transfer.invite(now, slot, true, around));
+        if transfer.block().born().is_none()
+            && !around.congestion.is_behind(now)
+            && (1..=lackers.len() * 2).contains(&holders.len())
+        {
             transfer.share(now, lackers, around);
         }
     }
@@ -91,25 +89,5 @@ impl<B: Backend> Multicast<B> {
         let next =
             if goes_on { now + self.tick.stretched(Timer::Review.period()) } else { Time::MAX };
         self.out.timers.set(Timer::Review, next);
-    }
-}
-
-/// Invites only a few of a missed block's `holders`, and more for as long as it stands still. Each one is sent
-/// feedback and answers it, which costs more than a small block's pieces do.
-fn invite_few<B: Backend>(
-    now: Time,
-    transfer: &mut Transfer<B>,
-    holders: SlotSet,
-    around: &Neighbourhood,
-) {
-    let block = transfer.block();
-    let waits = block.stalled_for(now).div_duration_f32(ON_TIME) as usize;
-    let wanted = block.sources().min(FEW_HOLDERS) * (1 + 2 * waits);
-    // Blocks begin at different holders, so one that withholds delays only its share of them.
-    let first = (block.id().height.0 % holders.len().max(1) as u64) as usize;
-    for slot in holders.iter().skip(first).chain(holders.iter().take(first)) {
-        if transfer.peers().iter().filter(|&peer| holders.contains(peer)).count() < wanted {
-            transfer.invite(now, slot, true, around);
-        }
     }
 }
