@@ -54,6 +54,11 @@ impl<'a> Around<'a> {
         self.all.congestion.is_starved(now)
     }
 
+    /// Whether its timers or its pieces wait for a core, so that work on old blocks would delay a live one.
+    pub fn is_crowded(self, now: Time) -> bool {
+        self.is_starved(now) || self.all.strain.lags()
+    }
+
     /// See [`Neighbourhood::takes_strides`].
     pub fn takes_strides(self) -> bool {
         self.all.takes_strides()

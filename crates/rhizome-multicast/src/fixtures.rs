@@ -32,6 +32,11 @@ pub fn observations(multicast: &Multicast<Ristretto>) -> Vec<(PeerId, Observatio
     multicast.out.observations.clone().into()
 }
 
+/// Makes the node wait for its cores, and its neighbours just as long.
+pub fn crowd(multicast: &mut Multicast<Ristretto>, now: Time) {
+    multicast.around.strain.review(now, 20.0, [20; 11].into_iter());
+}
+
 /// Makes the node wait twenty times as long for its cores as its neighbours do.
 pub fn slow_down(multicast: &mut Multicast<Ristretto>, now: Time) {
     multicast.around.strain.review(now, 100.0, [5; 11].into_iter());

@@ -40,7 +40,7 @@ use rhizome_wire::wire::{Advert, Frame, is_piece, may_wait};
 
 pub use self::blocks::{Closed, Opening, STRANGER};
 pub use self::frames::Heights;
-pub use self::pulls::Pulls;
+pub use self::pulls::{Pulling, Pulls};
 use crate::around::Around;
 use crate::backend::Backend;
 use crate::congestion::{Congestion, PADDING_LEN};
@@ -58,7 +58,7 @@ use crate::sampler::Sampler;
 use crate::score::Scores;
 use crate::settings::Settings;
 use crate::slack::Slack;
-use crate::slot::Slot;
+use crate::slot::{Slot, SlotSet};
 use crate::tick::{self, Tick};
 use crate::time::{LONGEST_STALL, MAX_TURN, ON_TIME, TIMER_SLACK, Timer};
 use crate::transfer::{Link, Stage, Transfer};
@@ -240,8 +240,7 @@ impl<B: Backend> Multicast<B> {
             self.transfers.record_stall(stall);
         }
         self.sampler.record_late_timer(late);
-        let is_passing = self.transfers.iter().any(|transfer| transfer.is_passing(now));
-        self.out.uplink.hold_old(self.slack.review(now, is_passing));
+        self.review_slack(now);
 
         let strides = self.around.takes_strides();
         let stretches = self.transfers.busy().filter_map(|transfer| transfer.stretch(now, strides));
@@ -262,6 +261,19 @@ impl<B: Backend> Multicast<B> {
         });
         self.overlay.handle_timeout(now);
         self.follow_overlay(now);
+    }
+
+    /// The uplink's queue already gives the line to live blocks, so old ones wait only for the cores of either end. A
+    /// neighbour that lags would take its requests back too late.
+    fn review_slack(&mut self, now: Time) {
+        let is_passing = self.transfers.iter().any(|transfer| transfer.is_passing(now));
+        let mut held = SlotSet::default();
+        if self.slack.review(now, is_passing) {
+            let is_crowded = self.around().is_crowded(now);
+            let slots = self.around.neighbours.iter().map(|(slot, _)| slot);
+            held = slots.filter(|&slot| is_crowded || self.around.is_lagging(slot)).collect();
+        }
+        self.out.uplink.hold_old(held);
     }
 
     /// Ends a turn that has done whatever [was due](Self::is_due).

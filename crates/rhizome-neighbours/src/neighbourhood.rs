@@ -107,6 +107,11 @@ impl Neighbourhood {
         failed
     }
 
+    /// Whether a neighbour says that pieces wait in its socket.
+    pub fn is_lagging(&self, slot: Slot) -> bool {
+        crate::strain::is_lag(self.trees.socket_lag_of(slot).into())
+    }
+
     /// Whether the node works in long strides, since it is [strained](Strain::is_strained): it wakes less often, and keeps
     /// its jobs on the packet thread. See `journal/strained-nodes.md`.
     pub fn takes_strides(&self) -> bool {

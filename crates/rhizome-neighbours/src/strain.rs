@@ -66,10 +66,20 @@ impl Strain {
         self.factor() >= STRAINED
     }
 
+    /// Whether the node's own socket has a [lag](is_lag).
+    pub fn lags(&self) -> bool {
+        is_lag(self.own_ms)
+    }
+
     /// Whether the node has shed nearly all relaying, and still has little CPU to spare for its own blocks.
     pub fn is_slow(&self) -> bool {
         self.factor() >= SLOW && self.own_ms >= SLOW_MS
     }
+}
+
+/// Whether pieces that usually wait so many milliseconds in a socket cost a block time.
+pub fn is_lag(usual_ms: f32) -> bool {
+    usual_ms >= HARMLESS_MS
 }
 
 /// How much sooner than its fellows a node with this strain needs the generations of a large block, in milliseconds.

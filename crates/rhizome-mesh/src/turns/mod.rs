@@ -1,8 +1,11 @@
 //! When the [fetcher](crate::fetcher) may pull the blocks that are not live, and how much at once: only in the
 //! [slack](rhizome_multicast::slack) that live ones leave.
 //!
-//! The rule asks neither what is scarce nor whether the node is starved. It only keeps old work from being ahead of a
-//! live block: none is requested while one passes, little is under way at any time, and none just before one is due.
+//! | What a live block needs | Old blocks |
+//! |---|---|
+//! | The cores of a [crowded](Around::is_crowded) node | Their requests are taken back while it passes, and none is made just before it is due |
+//! | The downlink, for over [`BRIEF`] | Their requests stand, and no more are made |
+//! | Neither | They go on, with little under way at any time |
 
 mod focus;
 mod rhythm;
@@ -16,6 +19,7 @@ use rhizome_link::Time;
 use rhizome_multicast::Around;
 use rhizome_multicast::backend::Backend;
 use rhizome_multicast::job::BlockId;
+use rhizome_multicast::multicast::Pulling;
 use rhizome_multicast::slack::Slack;
 use rhizome_multicast::slot::{PerSlot, Slot};
 use rhizome_multicast::time::ON_TIME;
@@ -38,6 +42,10 @@ const SOUGHT_WINDOW: usize = 16;
 /// work waits ahead of a live block, wherever the queue is: on the line, in a tunnel, in the socket or for a check.
 const WINDOW_SLACK: Duration = Duration::from_millis(120);
 
+/// Live blocks that the downlink could finish within this time share it with old ones. A request takes about as long to be
+/// answered, and the line would stand idle meanwhile.
+const BRIEF: Duration = Duration::from_millis(100);
+
 /// What holds until the next review.
 pub(crate) struct Turn {
     /// How many generations of blocks that are not live may be pulled from each neighbour at once: enough to keep it
@@ -45,9 +53,9 @@ pub(crate) struct Turn {
     pub windows: PerSlot<usize>,
     /// A live block goes before a sought one that has time.
     pub is_live_first: bool,
-    /// Missed blocks give way.
-    pub missed_wait: bool,
-    /// So do the live blocks that are lost causes, if they were published before this time.
+    /// How far missed blocks give way.
+    pub missed: Pulling,
+    /// The live blocks that are lost causes give way, if they were published before this time.
     lost_wait_before: Option<Time>,
     /// The block for which all other large ones wait, at a node that is slow.
     focus: Option<BlockId>,
@@ -68,7 +76,6 @@ impl Turn {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Turns {
     /// The useful pieces of old blocks that each neighbour has sent in about the last [`RATE_OVER`] of slack.
     pieces: PerSlot<f32>,
@@ -77,6 +84,13 @@ pub(crate) struct Turns {
     slack: Slack,
     rhythm: Rhythm,
     focus: Focus,
+}
+
+impl Default for Turns {
+    fn default() -> Turns {
+        let (pieces, sought_at, rhythm, focus) = Default::default();
+        Turns { pieces, sought_at, slack: Slack::in_long_turns(), rhythm, focus }
+    }
 }
 
 impl Turns {
@@ -103,7 +117,9 @@ impl Turns {
                 self.rhythm.record(now, born, is_unfinished);
             }
         }
-        let time_left = if is_any_sought { Duration::MAX } else { self.rhythm.time_left(now) };
+        let is_crowded = around.is_crowded(now);
+        let winds_down = is_crowded && !is_any_sought;
+        let time_left = if winds_down { self.rhythm.time_left(now) } else { Duration::MAX };
         let mut windows = self.windows(now, around, time_left);
         self.sought_at = is_any_sought.then_some(now);
         if is_any_sought {
@@ -111,14 +127,20 @@ impl Turns {
         } else if time_left.is_zero() {
             windows = PerSlot::default();
         }
-        let missed_wait = self.slack.review(now, newest_passing.is_some() || is_any_sought);
+        let is_pressed = is_any_sought || is_crowded && newest_passing.is_some();
+        let needs_line = line_time(passing.clone(), around) > BRIEF;
+        let missed_wait = self.slack.review(now, is_pressed || needs_line);
         let is_slow = around.is_slow();
         Turn {
             focus: (is_slow && !is_any_sought).then(|| self.focus.review(now, transfers)).flatten(),
             windows,
             is_live_first: passing
                 .any(|transfer| transfer.block().lacking() > 0 && !transfer.block().is_own()),
-            missed_wait,
+            missed: match (missed_wait, is_pressed) {
+                (false, _) => Pulling::Free,
+                (true, false) => Pulling::Paused,
+                (true, true) => Pulling::Withdrawn,
+            },
             // A slow node gains nothing by dropping a late block. See `journal/slack.md`.
             lost_wait_before: newest_passing
                 .max(is_any_sought.then_some(now))
@@ -140,6 +162,17 @@ impl Turns {
             least + pieces as usize / GENERATION_PIECES
         })
     }
+}
+
+/// How long the downlink needs for what these blocks lack.
+fn line_time<'a, B: Backend>(
+    transfers: impl Iterator<Item = &'a Transfer<B>>,
+    around: Around<'_>,
+) -> Duration {
+    let arriving = transfers.map(Transfer::block).filter(|block| !block.is_own());
+    let bytes =
+        arriving.map(|block| block.header().block_len() * block.lacking() / block.sources());
+    Duration::from_micros(bytes.sum::<usize>() as u64 * 8_000_000 / around.downlink_rate().max(1))
 }
 
 /// Whether a block that is not live goes before the missed ones. Another node's search has this node's missed blocks

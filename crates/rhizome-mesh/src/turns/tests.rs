@@ -3,6 +3,7 @@
 use rhizome_multicast::backend::Ristretto;
 use rhizome_multicast::job::BlockId;
 use rhizome_multicast::multicast::Multicast;
+use rhizome_multicast::multicast::Pulling::{Free, Paused, Withdrawn};
 use rhizome_multicast::slot::SlotSet;
 use rhizome_wire::header::Header;
 use rhizome_wire::names::Height;
@@ -29,7 +30,11 @@ impl Node {
 
     /// Opens a block of 8 MiB of which nothing comes. It is live if it has a time of publication.
     fn open(&mut self, height: u64, born_ms: Option<u64>) -> BlockId {
-        let fields = fixtures::header(height, 8 << 20).fields().clone();
+        self.open_sized(height, born_ms, 8 << 20)
+    }
+
+    fn open_sized(&mut self, height: u64, born_ms: Option<u64>, len: usize) -> BlockId {
+        let fields = fixtures::header(height, len).fields().clone();
         let header = Header { pace: Duration::from_millis(2), ..fields };
         let (now, height) = (at(born_ms.unwrap_or(0)), Height(height));
         self.table.list(
@@ -60,9 +65,34 @@ impl Node {
 #[test]
 fn missed_blocks_wait_for_a_live_one_only_while_that_can_be_on_time() {
     let mut node = Node::new();
-    assert!(!node.review(900).missed_wait);
+    fixtures::crowd(&mut node.multicast, at(900));
+    assert_eq!(node.review(900).missed, Free);
     node.open(1, Some(1000));
-    assert_eq!([1000, 2400, 2600].map(|ms| node.review(ms).missed_wait), [true, true, false]);
+    assert_eq!([1000, 2400, 2600].map(|ms| node.review(ms).missed), [Withdrawn, Withdrawn, Free]);
+}
+
+#[test]
+fn with_cores_to_spare_their_requests_stand_and_pause_only_for_a_block_that_needs_the_line() {
+    for (len, missed) in [(8 << 20, Paused), (1 << 20, Free)] {
+        let mut node = Node::new();
+        node.open_sized(1, Some(1000), len);
+        assert_eq!([1000, 2400, 2600].map(|ms| node.review(ms).missed), [missed, missed, Free]);
+    }
+}
+
+#[test]
+fn only_a_crowded_node_stops_its_pulls_before_the_next_block() {
+    for is_crowded in [false, true] {
+        let mut node = Node::new();
+        if is_crowded {
+            fixtures::crowd(&mut node.multicast, at(900));
+        }
+        for born_ms in [1000, 3000] {
+            node.open(born_ms / 1000, Some(born_ms));
+            node.review(born_ms + 1100);
+        }
+        assert_eq!(node.review(4800).windows[0] == 0, is_crowded);
+    }
 }
 
 #[test]

@@ -11,10 +11,21 @@ use crate::slot::{PerSlot, Slot, SlotSet};
 use crate::time::Timer;
 use crate::transfer::Review;
 
+/// What becomes of one block's requests until the next review.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pulling {
+    /// They are made and moved as needed.
+    Free,
+    /// Those that have been made stand, and no more are.
+    Paused,
+    /// All are taken back.
+    Withdrawn,
+}
+
 /// What may be requested until the next review.
 pub struct Pulls {
-    /// The blocks that are being gathered, the most urgent first, each with whether it gives way altogether.
-    pub blocks: Vec<(BlockId, bool)>,
+    /// The blocks that are being gathered, the most urgent first.
+    pub blocks: Vec<(BlockId, Pulling)>,
     /// How many generations of blocks that are not live may be pulled from each neighbour at once.
     pub windows: PerSlot<usize>,
     /// The least remoteness of a live block that is unfinished.
@@ -76,13 +87,12 @@ impl<B: Backend> Multicast<B> {
             Review { downlink, windows, is_second_turn: false, counters: &mut out.counters };
         for is_second_turn in [false, true] {
             review.is_second_turn = is_second_turn;
-            for &(id, gives_way) in &pulls.blocks {
-                match transfers.find_mut(id) {
-                    Some(transfer) if !gives_way => {
-                        transfer.review_requests(now, around, &mut review)
-                    }
-                    Some(transfer) if !is_second_turn => transfer.withdraw_requests(now),
-                    _ => {}
+            for &(id, pulling) in &pulls.blocks {
+                let Some(transfer) = transfers.find_mut(id) else { continue };
+                match pulling {
+                    Pulling::Free => transfer.review_requests(now, around, &mut review),
+                    Pulling::Withdrawn if !is_second_turn => transfer.withdraw_requests(now),
+                    Pulling::Paused | Pulling::Withdrawn => {}
                 }
             }
         }

@@ -144,8 +144,8 @@ pub struct Uplink {
     pub(crate) strangers: Strangers,
     /// The neighbours whose bursts must wait.
     held: SlotSet,
-    /// The bursts of old blocks must wait.
-    holds_old: bool,
+    /// Those whose bursts of old blocks must.
+    old_held: SlotSet,
 }
 
 impl Uplink {
@@ -158,7 +158,7 @@ impl Uplink {
             links: Slots::default(),
             strangers: Strangers::default(),
             held: SlotSet::default(),
-            holds_old: false,
+            old_held: SlotSet::default(),
         }
     }
 
@@ -277,9 +277,9 @@ impl Uplink {
         self.held = slots;
     }
 
-    /// Keeps back the bursts of old blocks, until the next call.
-    pub fn hold_old(&mut self, holds: bool) {
-        self.holds_old = holds;
+    /// Keeps back the bursts of old blocks for these neighbours, until the next call.
+    pub fn hold_old(&mut self, slots: SlotSet) {
+        self.old_held = slots;
     }
 
     /// Lets bursts go so long before the pacer has room. The timeout does not move, so the uplink sends in batches.
@@ -384,7 +384,7 @@ impl Uplink {
                 // Neighbours take turns, or one that requests fifty blocks would get fifty shares.
                 let priority = match link.queue.peek()?.priority {
                     Priority::Background(at) => Priority::Background(at.max(link.background_at)),
-                    Priority::Old(_) if self.holds_old => return None,
+                    Priority::Old(_) if self.old_held.contains(slot) => return None,
                     Priority::Old(at) => Priority::Old(at.max(link.background_at)),
                     priority => priority,
                 };
@@ -429,10 +429,10 @@ mod tests {
     fn old_bursts_wait_while_they_are_held_although_the_line_has_room() {
         let mut uplink =
             uplink_with(&[(0, Priority::Old(at(0))), (0, Priority::Background(at(1)))]);
-        uplink.hold_old(true);
+        uplink.hold_old(SlotSet::from_iter([0, 1]));
         assert_eq!(uplink.poll_burst(at(100)).map(|(_, burst)| burst.generation), Some(1));
         assert_eq!((uplink.poll_burst(at(100)), uplink.poll_timeout()), (None, Time::MAX));
-        uplink.hold_old(false);
+        uplink.hold_old(SlotSet::default());
         assert_eq!(uplink.poll_burst(at(100)).map(|(_, burst)| burst.generation), Some(0));
     }
 

@@ -75,10 +75,6 @@ const MAX_MANIFESTS_FIRST: u8 = 4;
 pub(super) const STANDSTILL: Duration = Duration::from_millis(500);
 /// How many unrequested bursts one peer gets of a generation that nobody has in full.
 const MAX_UNREQUESTED: u8 = 3;
-/// A narrow grant under this many bit/s, a quarter of the envelope's slowest line, may be a [trickle](is_trickle).
-const TRICKLE: u64 = 50_000_000;
-/// A node whose pieces usually wait in its socket for less than this many milliseconds has cores to spare.
-const IDLE_LAG_MS: f32 = 1.0;
 
 /// Datagrams of one generation that a peer should get now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -387,8 +383,7 @@ impl Upload {
             let may_wait = !view.is_live() && self.is_second_copy(view, generation, slot);
             // Before the peer counts as stuck, it hears who has the first copy and moves its request there.
             let wait = if may_wait { STANDSTILL * 2 } else { Duration::ZERO };
-            let is_old =
-                !view.is_live() && !self.peers[slot].has_searched && !is_trickle(view, neighbour);
+            let is_old = !view.is_live() && !self.peers[slot].has_searched;
             return if is_old { Priority::Old } else { Priority::Background }(view.now + wait);
         };
         let reach_ms = priority::reach_ms(view, generation, slot, neighbour);
@@ -659,13 +654,6 @@ impl Sent {
     fn in_flight(&mut self, is_manifest: bool) -> &mut u8 {
         if is_manifest { &mut self.manifests_in_flight } else { &mut self.pieces_in_flight }
     }
-}
-
-/// Whether a neighbour's line is so slow, and this node's cores so idle, that old blocks for that neighbour cost a live
-/// one nothing. Such a line could never make up the time for which it stood idle.
-fn is_trickle<B: Backend>(view: &View<'_, B>, neighbour: &Neighbour) -> bool {
-    let grant = neighbour.link.grant.filter(|grant| grant.is_narrow);
-    view.usual_lag_ms < IDLE_LAG_MS && grant.is_some_and(|grant| grant.bits_per_s < TRICKLE)
 }
 
 /// Whether a subscriber gets nothing until this node has decoded. So few nodes wait for it that the delay
