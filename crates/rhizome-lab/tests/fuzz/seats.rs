@@ -440,7 +440,7 @@ fn a_neighbour_that_orders_many_stored_blocks_does_not_push_anothers_out_of_memo
         );
         star.send(node, &Frame::Feedback(status).to_vec());
     };
-    for _ in 0..25 {
+    for _ in 0..40 {
         order(&mut star, 1, 1);
         for _ in 0..10 {
             (2..=30).for_each(|height| order(&mut star, 2, height));
