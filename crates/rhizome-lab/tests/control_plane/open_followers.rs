@@ -1,11 +1,14 @@
 //! How open followers find parents, and get the chain through those.
 
+use std::cell::RefCell;
 use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
 
 use rhizome_mesh::wire::Frame;
-use rhizome_mesh::{Finality, Height, Positions, Schedule};
+use rhizome_mesh::{Finality, Height, Outgoing, Positions, PublicKey, Schedule, Time};
 
-use crate::net::{Net, TURNS, address, bytes, members, roster};
+use crate::net::{HIGH_PORTS, Meddler, Net, TURNS, address, bytes, members, roster};
 use crate::pins::link;
 use crate::word::{
     Kind, SUBJECT, begun, cut_off, extend, follow_openly, given, layout, set_roster,
@@ -97,11 +100,72 @@ fn is_linked(net: &Net, node: usize) -> bool {
     net.nodes[node].mesh.as_ref().is_some_and(|mesh| mesh.overlay().neighbours().next().is_some())
 }
 
-/// Four members with two open slots each, and so many followers.
+/// Four members with two open slots each, and so many followers, which serve each other.
 fn fleet(followers: usize) -> Net {
     let mut net = Net::new(4 + followers, given(members(4, 1), Finality::Witnesses));
-    (4..4 + followers).for_each(|node| follow_openly(&mut net, node, &[0, 1, 2, 3]));
+    for node in 4..4 + followers {
+        follow_openly(&mut net, node, &[0, 1, 2, 3]);
+        net.nodes[node].moved_to =
+            Some((address(node).ip(), HIGH_PORTS + address(node).port()).into());
+    }
     net
+}
+
+#[test]
+fn names_reach_followers_that_have_no_member_as_a_parent() {
+    let mut net = fleet(3);
+    (0..4)
+        .for_each(|node| net.nodes[node].config.openness.followers = Some(usize::from(node == 0)));
+    let mut net = begun(net);
+    cut_off(&mut net, &[4, 5, 6]);
+    extend(&mut net, 4..=4);
+    net.run(6000);
+    let (now, name) = (net.now, net.mesh(0).header(Height(4)).expect("a block").name());
+    (4..7).for_each(|node| net.mesh(node).cancel(now, name));
+    cut_off(&mut net, &[]);
+    assert!(net.run_until(60_000, |net| (4..7).all(|node| net.is_ready(node))));
+}
+
+/// Puts 140 ms between the four members and the followers.
+struct FarMembers;
+
+impl Meddler for FarMembers {
+    fn rewrite(&mut self, _: usize, _: &PublicKey, _: &mut Outgoing) -> bool {
+        true
+    }
+
+    fn carry(
+        &mut self,
+        at: Time,
+        (from, to): (usize, usize),
+        bytes: Vec<u8>,
+    ) -> Option<(Time, Vec<u8>)> {
+        Some((at + Duration::from_millis(if (from < 4) == (to < 4) { 0 } else { 140 }), bytes))
+    }
+}
+
+/// Open: see `journal/bugs/of4-far-followers-stay-an-island.md`.
+#[test]
+#[should_panic(expected = "they are an island")]
+fn far_followers_find_the_members_again_after_those_restart() {
+    let mut net = fleet(30);
+    net.meddler = Some(Rc::new(RefCell::new(FarMembers)));
+    net.nodes.iter_mut().for_each(|node| node.delay_ms = 1);
+    for node in 0..34 {
+        net.start(node);
+        net.tell([node], 1);
+        net.run(if node == 3 { 15_000 } else { 500 });
+    }
+    assert!(net.run_until(30_000, |net| (4..34).all(|node| net.is_ready(node))));
+    for node in 0..4 {
+        net.stop(node);
+        net.run(1000);
+        net.start(node);
+        net.tell([node], 1);
+        net.run(3000);
+    }
+    net.run(6000);
+    assert!(net.run_until(20_000, |net| net.is_ready(4)), "they are an island");
 }
 
 /// Open: see `journal/bugs/of5-followers-of-one-site-lock-one-out.md`.
@@ -110,8 +174,8 @@ fn fleet(followers: usize) -> Net {
 fn each_follower_of_one_site_finds_a_parent() {
     let mut net = fleet(8);
     for node in 4..12 {
-        let at = SocketAddr::from(([203, 0, 113, node as u8], address(node).port()));
-        net.nodes[node].moved_to = Some(at);
+        let port = HIGH_PORTS + address(node).port();
+        net.nodes[node].moved_to = Some(([203, 0, 113, node as u8], port).into());
     }
     (0..11).for_each(|node| net.start(node));
     net.run(20_000);
@@ -125,16 +189,17 @@ fn each_follower_of_one_site_finds_a_parent() {
 #[should_panic(expected = "it is starved")]
 fn followers_with_an_old_roster_starve_none_that_has_the_new() {
     let mut net = fleet(12);
-    (0..15).for_each(|node| net.start(node));
-    net.run(20_000);
+    net.start_all();
+    net.tell(0..16, 1);
+    assert!(net.run_until(30_000, |net| (4..16).all(|node| net.is_ready(node))));
     let mut entries = members(4, 1);
     entries[3].stake = 2;
     let next = given(entries, Finality::Witnesses);
-    net.start(15);
-    set_roster(&mut net, &[0, 1, 2, 3, 15], &next);
-    net.tell(0..16, 1);
+    let is_guest = |node| net.neighbours(node).iter().any(|&peer| peer < 4);
+    let sound = (4..16).find(|&node| !is_guest(node)).expect("more followers than slots");
+    set_roster(&mut net, &[0, 1, 2, 3, sound], &next);
     net.run(10_000);
-    assert!(net.run_until(30_000, |net| net.is_ready(15)), "it is starved");
+    assert!(net.run_until(30_000, |net| net.is_ready(sound)), "it is starved");
 }
 
 /// Open: see `journal/bugs/pu5-follower-keeps-its-seeds-old-address.md`.

@@ -1,6 +1,7 @@
 use rhizome_multicast::backend::Ristretto;
 use rhizome_multicast::fixtures::neighbourhood;
-use rhizome_wire::wire::Step;
+use rhizome_wire::names::BlockHash;
+use rhizome_wire::wire::{NameTopic, SignedName, Step};
 
 use super::*;
 use crate::fixtures::{ME, PRODUCER, at, config, identity};
@@ -83,4 +84,25 @@ fn an_attestation_that_is_altered_or_redated_convicts_its_sender() {
     assert_eq!(follower.dates(2000, emptied), None);
     assert_eq!(follower.dates(2000, Attestations { token: new, ..follower.answer(old) }), None);
     assert_eq!(follower.relay.poll_proven(), []);
+}
+
+#[test]
+fn a_name_that_is_altered_or_moved_to_another_height_convicts_its_sender() {
+    let mut follower = Follower::new();
+    follower.token(1000);
+    let Follower { mut relay, attesters, .. } = follower;
+    let [signed, other] =
+        [5, 6].map(|height| NameTopic { office: attesters.office, height: Height(height) });
+    let (witness, hash) = (identity(PRODUCER), BlockHash([4; 32]));
+    let name = SignedName::sign::<Ristretto>(&witness, (&NETWORK, signed), (0, hash));
+    let altered = SignedName { hash: BlockHash([5; 32]), ..name };
+    for (topic, name, is_true) in
+        [(signed, altered, false), (other, name, false), (signed, name, true)]
+    {
+        relay.want_names(at(1000), topic.height);
+        let taken = relay.handle_signed_names::<Ristretto>(at(1000), 0, (topic, vec![name]));
+        assert_eq!(taken.is_ok(), is_true);
+        let named = Vec::from_iter(is_true.then(|| (witness.key(), hash)));
+        assert_eq!(relay.want_names(at(1000), topic.height), named);
+    }
 }
