@@ -1,4 +1,4 @@
-//! Confirmed bytes that are put again, at a producer whose disk has no record of a 201.
+//! Confirmed bytes that are put again, above all at a producer whose disk has no record of a 201.
 
 use std::collections::BTreeSet;
 
@@ -97,4 +97,14 @@ fn put_again_at_an_emptied_producer(step: usize) {
         }
     }
     panic!("the bytes are never taken");
+}
+
+#[test]
+fn a_disk_that_has_the_record_answers_200_while_the_quorum_is_away() {
+    let mut net = running(6, staked(6, 2..6));
+    confirm_all(&mut net, [1]);
+    net.run(3000);
+    cut_off(&mut net, [4, 5]);
+    assert_eq!(format!("{:?}", net.confirm(0, 1).result()), "Ok(())");
+    assert!(put(&mut net, 0, 2).is_err_and(|error| error.starts_with("Unconfirmed")));
 }
