@@ -251,6 +251,46 @@ assert next(client.follow(Node(), pathlib.Path(sys.argv[2]))) == 'saved 2'
     );
 }
 
+/// A node whose `GET`s of these paths get these refusals, and whose other reads succeed. It has no patience.
+const REFUSING_NODE: &str = "
+import io
+class Node(client.Node):
+    heights, refusals = iter([1, 2]), {}
+    deliveries = lambda self, cursor: [('delivered', {'height': next(self.heights), 'hash': 'a' * 64, 'cursor': '1-1'})]
+    serve_archive = is_pruned = last_pruned = lambda self, *_: 0
+    status = lambda self: {'seq': 2}
+    def _ask(self, method, path, **options):
+        return super()._ask(method, path, **options) if path in self.refusals else b'bytes'
+    def _send(self, method, path, *_):
+        status, error = self.refusals[path]
+        answer = io.BytesIO(client.json.dumps({'error': error, 'message': ''}).encode())
+        answer.status = status
+        return answer
+";
+
+#[test]
+fn so_it_does_if_the_others_have_pruned_that_block() {
+    for refusal in ["424, 'forgotten'", "503, 'not_here'"] {
+        run_with_client(&format!(
+            "{REFUSING_NODE}
+Node.refusals['/v1/blocks/1'] = {refusal}
+assert next(client.follow(Node('127.0.0.1:1', patience=0), client.Path(sys.argv[2]))) == 'saved 2'
+"
+        ));
+    }
+}
+
+#[test]
+fn the_python_archive_goes_on_if_a_block_is_pruned_before_its_proof_is_read() {
+    run_with_client(&format!(
+        "{REFUSING_NODE}
+Node.refusals['/v1/blocks/1/proof?hash=' + 'a' * 64] = 503, 'not_here'
+archive = client.archive(Node('127.0.0.1:1', patience=0), client.Path(sys.argv[2]))
+assert [next(archive), next(archive)] == ['missed 1-1', 'archived 2']
+"
+    ));
+}
+
 #[test]
 fn the_python_client_publishes_again_wherever_the_answer_is_cut() {
     run_with_client(
