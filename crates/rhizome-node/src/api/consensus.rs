@@ -41,7 +41,9 @@ struct OneHeight {
     height: u64,
 }
 
+/// A misspelt `from` must not pass for a missing one. The other bodies here have no optional field.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Position {
     height: u64,
     from: Option<u64>,

@@ -12,13 +12,15 @@ use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 
 use super::Ctx;
+use super::blocks::bad_query;
 use super::budget::busy;
 use super::connections::Connection;
 use super::error::Refusal;
 use super::room::Lease;
-use crate::{CursorError, Deliveries, Entry};
+use crate::{Deliveries, Entry};
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Start {
     after: Option<String>,
 }
@@ -38,7 +40,7 @@ pub async fn stream(
     // A browser that reconnects repeats its first URL and adds the header, so the header is the newer.
     let resumed =
         headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()).into_owned());
-    let after = [resumed, start.map_err(|_| CursorError::Malformed)?.0.after];
+    let after = [resumed, start.map_err(bad_query)?.0.after];
     let cursor = after
         .into_iter()
         .flatten()
