@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::thread;
@@ -39,7 +40,8 @@ pub struct Args {
     // This saves up to the time that the uplink needs for the block. It is off because a block that breaks off then binds
     // its height to the bytes so far. Give it for a pipe from a program that is still building. See journal/streaming.md.
     /// Sign and send the block's beginning while the rest is still being read. If the command fails, the height
-    /// is good only for a block that begins alike.
+    /// is good only for a block that begins alike. Without `--height`, a pipe is compared only with the last block
+    /// that this node has published.
     #[arg(long)]
     stream: bool,
     #[command(flatten)]
@@ -59,11 +61,14 @@ impl<R: Read> Read for Hashing<R> {
 
 pub fn run(Args { file, height, leap, mut stream, client }: Args) -> anyhow::Result<ExitCode> {
     let unreadable = || format!("cannot read {}", file.display());
-    let source: Box<dyn Read> = if file.as_os_str() == "-" {
-        Box::new(io::stdin())
+    let source = if file.as_os_str() == "-" {
+        io::stdin().as_fd().try_clone_to_owned().map(File::from)
     } else {
-        Box::new(File::open(&file).with_context(unreadable)?)
+        File::open(&file)
     };
+    let source = source.with_context(unreadable)?;
+    // A regular file is there at once, and only all of its bytes show whether they are an earlier block.
+    stream &= height.is_some() || !source.metadata().with_context(unreadable)?.is_file();
     let mut source = io::BufReader::new(Hashing(source, blake3::Hasher::new()));
     let mut read = |most, bytes: &mut Vec<u8>| {
         source.by_ref().take(most).read_to_end(bytes).with_context(unreadable)
@@ -75,10 +80,18 @@ pub fn run(Args { file, height, leap, mut stream, client }: Args) -> anyhow::Res
     let height = match height {
         Some(height) => height,
         None => {
-            let Past { published, status, newest } = Past::of(&client, stream)?;
-            // A stream is held back for as long as it may be the newest block once more.
-            while stream && newest.starts_with(&bytes) {
-                stream = read(bytes.len() as u64, &mut bytes)? > 0;
+            let Past { published, status } = Past::of(&client)?;
+            // A stream is held back for as long as it may be the node's last block once more.
+            let last = published.iter().max_by_key(|block| block.height);
+            if let Some(last) = last.filter(|_| stream) {
+                let kept = await_block(&client, last.height)?;
+                let kept = kept.filter(|kept| BlockHash::of(kept) == last.hash);
+                let may_be_last = |bytes: &[u8]| {
+                    kept.as_ref().map_or(bytes.len() <= last.size, |kept| kept.starts_with(bytes))
+                };
+                while stream && may_be_last(&bytes) {
+                    stream = read(bytes.len() as u64, &mut bytes)? > 0;
+                }
             }
             let earlier = if stream { None } else { earlier_height(&published, &bytes)? };
             let last = status.newest_height.unwrap_or(0).max(status.refounded_above);
@@ -144,29 +157,29 @@ pub fn run(Args { file, height, leap, mut stream, client }: Args) -> anyhow::Res
 struct Past {
     published: Vec<Delivery>,
     status: Status,
-    /// The newest block. It is empty if it is not needed, or if the node has none to give.
-    newest: Vec<u8>,
 }
 
 impl Past {
     /// Waits until the node has caught up, and has the newest block in its log.
-    fn of(client: &Client, needs_bytes: bool) -> anyhow::Result<Self> {
+    fn of(client: &Client) -> anyhow::Result<Self> {
         let published = || await_earlier(|| client.get("/v1/published"));
         // The status of a node that has not caught up lacks the newest heights.
         published()?;
         let status = client.status()?;
         let is_held = status.heights.last().map(|&(_, last)| last) == status.newest_height;
-        let newest = match status.newest_height.filter(|_| needs_bytes || !is_held) {
-            None => Vec::new(),
-            Some(height) => match await_earlier(|| client.block(height, None)) {
-                Err(error) if Refusal::is_final(&error) || Refusal::is(&error, "not_here") => {
-                    Vec::new()
-                }
-                answer => answer?,
-            },
-        };
+        if let Some(height) = status.newest_height.filter(|_| !is_held) {
+            await_block(client, height)?;
+        }
         // The list comes last, or the status could count a block that the list lacks.
-        Ok(Self { published: published()?, status, newest })
+        Ok(Self { published: published()?, status })
+    }
+}
+
+/// The block at a height, or `None` if the node has none to give.
+fn await_block(client: &Client, height: u64) -> anyhow::Result<Option<Vec<u8>>> {
+    match await_earlier(|| client.block(height, None)) {
+        Err(error) if Refusal::is_final(&error) || Refusal::is(&error, "not_here") => Ok(None),
+        answer => answer.map(Some),
     }
 }
 
