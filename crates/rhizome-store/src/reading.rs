@@ -7,7 +7,7 @@
 //! [another file](super::Store::repair). So a block that can be read whole is durable too.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::{io, slice};
 
 use bytes::Bytes;
 use rhizome_mesh::BlockName;
@@ -71,11 +71,11 @@ impl Store {
     }
 
     /// The blocks that count as held, although the folder shows no whole file of theirs. This is only a
-    /// hint, since the listing may fail or be overtaken: a read decides.
-    pub fn vanished(&self) -> Vec<BlockName> {
+    /// hint, since the listing may be overtaken: a read decides.
+    pub fn vanished(&self) -> io::Result<Vec<BlockName>> {
         let stored = Vec::from_iter(self.ledger().stored().cloned());
         let files = match self.disk.list(BLOCKS) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Vec::new(),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             files => files.unwrap_or_default(),
         };
         let lengths = BTreeMap::from_iter(
@@ -90,7 +90,17 @@ impl Store {
                 None => lacks(blocks::rival_file_name(header.name())),
             }
         };
-        stored.iter().filter(has_vanished).map(Header::name).collect()
+        Ok(stored.iter().filter(has_vanished).map(Header::name).collect())
+    }
+
+    /// Whether the file of a delivered block can be opened, and reaches beyond the block's bytes. This reads one byte.
+    pub fn has_file(&self, height: u64) -> bool {
+        let Some(size) = self.ledger().delivered(height).map(|header| header.size) else {
+            return false;
+        };
+        let beyond = size..size + 1;
+        let read = self.disk.read_parts(&blocks::file_name(height), slice::from_ref(&beyond));
+        read.is_ok_and(|byte| !byte.is_empty())
     }
 
     /// Drops a block's file from the system's cache, which would hide damage from a check, and which the check would fill.

@@ -200,6 +200,7 @@ impl Status {
             (Finality::Host, Some(word)) => (false, word.0),
             (Finality::Host, None) => (driver.mesh.signs_next_itself(), 0),
         };
+        let outdated = outdated || driver.signing.is_outdated;
         let epoch = driver.mesh.epoch_status();
         Self {
             version: env!("CARGO_PKG_VERSION").to_owned(),

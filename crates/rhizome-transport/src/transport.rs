@@ -389,7 +389,10 @@ impl Transport {
     /// It then signs only above that height, and above each header of its key that its neighbours show.
     pub fn set_highest_signed(&self, highest: impl Into<Height>) {
         let highest = Some(highest.into());
-        self.remote().tell(move |driver| driver.mesh.set_highest_signed(highest));
+        self.remote().tell(move |driver| {
+            driver.mesh.set_highest_signed(highest);
+            driver.handle_word();
+        });
     }
 
     /// Lets a peer that was cut off be a neighbour again. Returns whether it was cut off.

@@ -49,6 +49,8 @@ pub struct NodeHost {
     /// What goes to a remote signer with the next block.
     asker: Arc<Mutex<Asker>>,
     objection: Objection,
+    /// Why the blocks' folder could not be listed last time. Any of its files may be gone.
+    pub(super) listing_error: Option<String>,
     stall: Stall,
     /// What the mesh's settings gave in the last turn.
     room_to_abandon: usize,
@@ -81,6 +83,7 @@ impl NodeHost {
             chain,
             asker,
             objection,
+            listing_error: None,
             stall,
             room_to_abandon: usize::MAX,
             is_outdated: false,
@@ -129,6 +132,7 @@ impl NodeHost {
             }
         }
         driver.host.chain.vouch(&mut driver.mesh, highest);
+        driver.handle_word();
         driver.host.words.retain(|caller| !caller.is_closed());
         driver.host.words.push(synced);
         driver.host.follow_chain(driver.now(), &driver.mesh);
@@ -370,6 +374,7 @@ impl Host for NodeHost {
         self.objection.readiness()?;
         self.shared
             .trouble()
+            .or_else(|| self.listing_error.clone())
             .map_or_else(|| self.chain.readiness(), |error| Err(NotReady::Disk(error)))
     }
 }

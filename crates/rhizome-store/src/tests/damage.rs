@@ -191,11 +191,11 @@ fn damage_to_both_copies_inside_the_last_batch_spares_the_rest_of_it() {
 fn the_folder_shows_a_vanished_file_before_its_first_read() {
     let (disk, _) = delivered([1, 2]);
     let store = open(&disk);
-    assert_eq!(store.vanished(), []);
+    assert_eq!(store.vanished().unwrap(), []);
     disk.tamper("blocks/1", Vec::clear);
-    assert_eq!(store.vanished(), [TestBlock::at(1).header.name()]);
+    assert_eq!(store.vanished().unwrap(), [TestBlock::at(1).header.name()]);
     assert!(store.read(1).is_err());
-    assert_eq!(store.vanished(), []);
+    assert_eq!(store.vanished().unwrap(), []);
 }
 
 #[test]

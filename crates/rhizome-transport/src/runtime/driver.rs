@@ -63,8 +63,15 @@ impl<H: Host> Driver<H> {
         self.line.hurry();
     }
 
+    /// The operator or the host has said what this key has signed, which ends a signer's [`SignError::Outdated`].
+    pub fn handle_word(&mut self) {
+        if std::mem::take(&mut self.signing.is_outdated) {
+            self.signing.error = None;
+        }
+    }
+
     fn handle_signature(&mut self, done: Done<Ristretto>) {
-        self.signing.error = None;
+        (self.signing.error, self.signing.is_outdated) = (None, false);
         self.mesh.handle_done(self.now(), done);
     }
 
@@ -73,6 +80,7 @@ impl<H: Host> Driver<H> {
         warn!(height = height.0, %error, "the signer gave no signature");
         self.signing.error =
             Some(format!("its signer gave no signature for height {height}: {error}"));
+        self.signing.is_outdated |= error == SignError::Outdated;
         self.host.handle_unsigned(height);
         self.handle_saved(height, Err(error.into()));
     }

@@ -19,6 +19,8 @@ pub(crate) struct Signing<D> {
     thread: Option<mpsc::Sender<Unsigned>>,
     /// Why the signer last failed, unless it has signed since.
     pub error: Option<String>,
+    /// The signer has answered [`SignError::Outdated`], and neither a signature nor the word has come since.
+    pub is_outdated: bool,
 }
 
 impl<D: 'static> Signing<D> {
@@ -28,10 +30,12 @@ impl<D: 'static> Signing<D> {
         usual: Format,
     ) -> Result<Self, StartError> {
         let packets = engine.packets.clone();
-        let Some(signer) = signer else { return Ok(Self { packets, thread: None, error: None }) };
+        let Some(signer) = signer else {
+            return Ok(Self { packets, thread: None, error: None, is_outdated: false });
+        };
         let ((thread, blocks), answers) = (mpsc::channel(), packets.clone());
         engine.spawn("signer", move || run(&*signer, usual, &blocks, &answers))?;
-        Ok(Self { packets, thread: Some(thread), error: None })
+        Ok(Self { packets, thread: Some(thread), error: None, is_outdated: false })
     }
 
     pub fn submit(&self, block: Unsigned) {

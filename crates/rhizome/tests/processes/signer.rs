@@ -271,7 +271,19 @@ fn sign_again_after_a_lost_disk(copy_record: impl Fn(&mut Network, &[Member], &d
             .then_some(answer)
     });
     answer.assert_error(503, "outdated");
-    network.nodes[0].set_highest_signed(9);
+    let producer = &network.nodes[0];
+    let says_outdated = || {
+        let metrics = String::from_utf8(producer.get("/metrics").body).unwrap();
+        let status = producer.get("/v1/status").json();
+        [
+            metrics.contains("\nrhizome_outdated 1\n"),
+            status["outdated"] == true,
+            status["signing_error"].is_string(),
+        ]
+    };
+    assert_eq!(says_outdated(), [true; 3]);
+    producer.set_highest_signed(9);
+    assert_eq!(says_outdated(), [false; 3]);
     network.spread([10]);
 }
 
@@ -501,4 +513,27 @@ fn a_block_that_the_signer_has_signed_and_the_disk_refuses_is_in_doubt() {
     producer.put(2, &block(2)).assert_error(503, "in_doubt");
     producer.mount_blocks();
     network.spread([2]);
+}
+
+/// Open: see `journal/bugs/up6-signer-hides-that-a-producer-is-outdated.md`.
+#[test]
+#[should_panic(expected = "the status hid it until a block was due")]
+fn a_producer_whose_next_block_its_signer_will_refuse_says_outdated() {
+    let (mut network, _, home) = started(4, 1);
+    let _signer = home.start("signer", &["1"]);
+    network.spread([1]);
+    let producer = &mut network.nodes[0];
+    producer.kill();
+    producer.start();
+    producer.await_ready();
+    producer.kill();
+    fs::remove_dir_all(&producer.files.data_dir).unwrap();
+    producer.start();
+    producer.await_ready();
+    let has_warned = producer.get("/v1/status").json()["outdated"] == true;
+    let error = eventually("the signer is asked", || {
+        let error = producer.put(2, &block(2)).json()["error"].take();
+        (error != "not_ready" && error != "busy").then_some(error)
+    });
+    assert!(has_warned || error != "outdated", "the status hid it until a block was due");
 }
