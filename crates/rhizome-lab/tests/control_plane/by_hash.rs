@@ -591,3 +591,19 @@ fn a_far_block_comes_through_a_pin_whose_line_needs_many_seconds_for_it() {
     assert!(fetches(3), "the pin's line is too slow");
     assert!(fetches(4), "the block never comes");
 }
+
+/// Open: see `journal/bugs/jn16-pruned-block-gets-404-by-hash.md`.
+#[test]
+#[should_panic(expected = "a confirmed block is denied")]
+fn a_confirmed_block_that_the_witnesses_have_pruned_gets_no_404() {
+    let mut net = Net::new(4, roster(members(4, 1), Schedule::Any));
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 8);
+    net.start_all();
+    chain(&mut net, 1..=1, 700, &[]);
+    let confirmed = net.confirm(0, 1);
+    assert!(confirmed.is_safe());
+    chain(&mut net, 2..=20, 700, &[]);
+    net.run(6000);
+    let answer = answer(&mut net, confirmed.name(), |_| {});
+    assert_ne!(answer, Err(NoBlock::NotFound), "a confirmed block is denied");
+}

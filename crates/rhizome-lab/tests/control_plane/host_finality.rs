@@ -348,3 +348,33 @@ fn a_network_gets_witnesses_by_a_refounding_whether_or_not_it_has_had_some() {
         assert!(!net.is_outdated(0) && net.nodes[0].disk.abandoned.values().all(|&spare| spare));
     }
 }
+
+/// Open: see `journal/bugs/hf9-returning-validator-refuses-the-roster.md`.
+#[test]
+#[should_panic(expected = "Disowning")]
+fn a_validator_that_returns_after_all_its_fellows_have_left_takes_the_roster_in_force() {
+    let mut all = members(7, 2);
+    let chosen =
+        |all: &[Member], nodes: [usize; 4]| hosted(nodes.map(|node| all[node].clone()).into());
+    let mut net = Net::new(7, chosen(&all, [0, 2, 3, 4]));
+    for node in [0, 2, 3, 4] {
+        net.start(node);
+    }
+    net.tell(0..7, 0);
+    net.run(5000);
+    net.vouch(0, 0);
+    extend(&mut net, 1..=4);
+    assert_eq!(net.undelivered(2, 1..=4), 0);
+    [2, 0, 3, 4].into_iter().for_each(|node| net.stop(node));
+
+    all[1].first_height = Some(5);
+    let in_force = chosen(&all, [1, 2, 5, 6]);
+    for node in [1, 5, 6] {
+        net.nodes[node].config.roster = in_force.clone().into();
+        net.start(node);
+    }
+    net.start(2);
+    net.tell(0..7, 100);
+    net.run(30_000);
+    judge(&net, 2, &in_force).unwrap();
+}

@@ -231,3 +231,20 @@ fn a_handover_makes_no_node_unready_and_the_old_witnesses_vouch_no_more() {
     net.run(5000);
     assert!(!net.run_until(3000, |net| untold.iter().any(|&node| net.is_ready(node))));
 }
+
+/// Open: see `journal/bugs/re3-healthy-without-a-quorum.md`.
+#[test]
+#[should_panic(expected = "the status still counts a quorum")]
+fn a_member_without_a_seat_says_within_12_s_that_the_quorum_is_gone() {
+    let mut net = network(COUNT);
+    let (seated, others) = start(&mut net);
+    let count_a_quorum = |net: &mut Net| {
+        let all = others.iter().filter_map(|&node| net.mesh(node).epoch_status());
+        all.filter(|status| status.witnesses_up >= status.witnesses_needed).count()
+    };
+    net.run(5000);
+    assert_eq!(count_a_quorum(&mut net), others.len());
+    seated[..24].iter().for_each(|&node| net.stop(node));
+    net.run(12_000);
+    assert_eq!(count_a_quorum(&mut net), 0, "the status still counts a quorum");
+}

@@ -91,3 +91,13 @@ fn either_copy_stands_in_for_the_other_and_a_deleted_roster_stays_gone() {
     disk.fail_any_after(0, Failure::Once, rustix::io::Errno::IO.raw_os_error());
     GivenRoster::read(&disk).unwrap_err();
 }
+
+/// Open: see `journal/bugs/missing-roster-ignores-its-mirror.md`.
+#[test]
+#[should_panic(expected = "the roster is dropped in silence")]
+fn a_roster_whose_file_is_lost_is_not_dropped_while_its_mirror_is_sound() {
+    let disk = FakeDisk::default();
+    assert!(roster("given").save(&disk).is_ok());
+    disk.remove("roster").unwrap();
+    assert!(!matches!(GivenRoster::read(&disk), Ok(None)), "the roster is dropped in silence");
+}
