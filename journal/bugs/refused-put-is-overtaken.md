@@ -13,6 +13,6 @@ And a place lasts 1.5 s from the refusal, of which a starved node can use up all
 
 **Cure to try.** Count calls that await their 201 as overlapping, and time a place from the answer. Better is one rule: a height that this node could still sign keeps its place from the first byte of its request until 1.5 s after any answer that says "again". That should also cover [DP5](dp5-repeated-put-finds-no-room.md), [DP7](dp7-doomed-upload-holds-up-the-next-block.md), [RS5](rs5-signers-outage-leaves-heights-empty.md) and [RS6](rs6-cured-leap-lets-puts-overtake.md).
 
-**Test.** `a_put_that_got_busy_while_others_awaited_their_201s_keeps_its_place` in `crates/rhizome/tests/processes/overlapping.rs`, an expected failure. The judge `in_order` of `audit/voyage_check.py` shows it in some runs.
+**Test.** `a_put_that_got_busy_while_others_awaited_their_201s_keeps_its_place` in `crates/rhizome/tests/processes/overlapping.rs`, an expected failure. A place is kept by the real clock, so the test has up to 20 rounds, of which one must show the bug. The judge `in_order` of `audit/voyage_check.py` shows it in some runs.
 
 **Still open.** If no height may stay empty, wait for each block's 202 under `?confirm=false` before you send the next.

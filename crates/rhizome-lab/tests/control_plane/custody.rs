@@ -197,7 +197,11 @@ fn an_old_block_that_is_put_again_while_the_quorum_is_away_is_not_refused() {
     crate::chain(&mut net, 1..=71, 50, &[0, 1, 2, 3]);
     let owner = net.owner(1);
     (2..4).for_each(|node| net.nodes[node].is_paused = true);
-    assert!(put_again(&mut net, owner, 1).starts_with("Err(Unconfirmed"));
+    assert_eq!(put_again(&mut net, owner, 1), "Ok(())", "it was confirmed in the background");
+    let (now, disk) = (net.now, &mut net.nodes[owner].disk);
+    disk.ledger = Default::default();
+    disk.blocks.clone().into_values().for_each(|block| disk.store(now, block));
+    assert!(put_again(&mut net, owner, 1).starts_with("Err(Unconfirmed"), "without that record");
     (2..4).for_each(|node| net.nodes[node].is_paused = false);
     assert_eq!(put_again(&mut net, owner, 1), "Ok(())");
 }

@@ -70,7 +70,7 @@ fn a_put_that_got_busy_while_others_awaited_their_201s_keeps_its_place() {
     let signal = |signal| network.nodes[2..].iter().for_each(|node| node.signal(signal));
     let mut heights = 1..;
     // A place may expire on a busy machine, so a round may miss the bug.
-    for _ in 0..10 {
+    for _ in 0..20 {
         signal(Signal::STOP);
         let (refused, refused_at) = thread::scope(|scope| {
             loop {
@@ -90,7 +90,11 @@ fn a_put_that_got_busy_while_others_awaited_their_201s_keeps_its_place() {
             }
         });
         let next = heights.next().unwrap();
-        let was_overtaken = put(next).status == 201 && refused_at.elapsed() < REPEAT_WITHIN;
+        // The producer has room again once its disk has noted the confirmations.
+        thread::sleep(Duration::from_millis(300));
+        let path = format!("/v1/blocks/{next}?confirm=false");
+        let is_signed = producer.request("PUT", &path, &[], &noise(next, 100)).status == 202;
+        let was_overtaken = is_signed && refused_at.elapsed() < REPEAT_WITHIN;
         assert!(
             !was_overtaken || put(refused).status != 410,
             "the refused height was closed before its client could repeat it"
@@ -98,5 +102,7 @@ fn a_put_that_got_busy_while_others_awaited_their_201s_keeps_its_place() {
         for height in [refused, next] {
             producer.publish(height, &noise(height, 100));
         }
+        // For 2 s after a repeat the producer takes its calls to overlap.
+        thread::sleep(Duration::from_millis(2500));
     }
 }
