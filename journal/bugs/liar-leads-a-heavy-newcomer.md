@@ -8,6 +8,6 @@
 
 **Fix.** Those who lead the node must also have a third of all the stake. Where the others together have less, it takes all of them, and most of the other public members by heads.
 
-**Test.** `a_liar_leads_no_heavy_newcomer_to_an_epoch_of_its_own` in `crates/rhizome-lab/tests/control_plane/roster_mixes/mod.rs`.
+**Tests.** `a_liar_leads_no_heavy_newcomer_to_a_made_up_epoch` in `crates/rhizome-lab/tests/control_plane/foundings.rs`. CI also plays the seed, but other changes have shifted its history, and it now passes without the fix.
 
 **Cost.** A node with over a third of the stake that has lost its disk needs more of the others up, if its own witnesses cannot lead it to the present epoch. Nothing changes for a lighter one.

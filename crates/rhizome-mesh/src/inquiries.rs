@@ -316,6 +316,10 @@ impl Inquiry {
         }
         let known = entry.map(|entry| entry.header.hash()).or(gate.ignored_at(height).next());
         let first = known.or(namers.keys().next().copied())?;
+        // Pins name what they have delivered, so theirs do not show that a block whose file is lost here was a loser.
+        if polls.is_second_hand() && entry.is_some_and(|entry| entry.is_delivered) {
+            return Some(Choice { hash: first, is_outvoted: false });
+        }
         let others = namers.iter().filter(|(hash, _)| **hash != first).flat_map(|(_, who)| who);
         let is_outvoted = polls.is_most(others.copied(), false);
         let is_most = |who: &[(PeerId, Post)]| polls.is_most(who.iter().copied(), false);

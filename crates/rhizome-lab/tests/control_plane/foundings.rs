@@ -248,6 +248,27 @@ fn assert_returns_from_an_empty_disk(mut net: Net, node: usize, last: u64) {
     assert!(is_back, "it never catches up");
 }
 
+/// Node 0 has a quarter of the next roster's stake, which is most or all of what the newcomer does not have itself.
+#[test]
+fn a_liar_leads_no_heavy_newcomer_to_a_made_up_epoch() {
+    for stakes in [[25, 0, 19, 0, 56], [25, 0, 0, 0, 75]] {
+        let first = staked(5, 0..4);
+        let mut net = Net::new(5, first.clone());
+        (0..4).for_each(|node| net.start(node));
+        net.run(10_000);
+        let entry = |(member, stake)| Member { stake, ..member };
+        let next =
+            roster(members(5, 2).into_iter().zip(stakes).map(entry).collect(), Schedule::Any);
+        net.wipe(0);
+        net.nodes[0].config.roster = refounded(next.clone(), 0).into();
+        net.nodes[4].config.roster = next.with_genesis(Genesis::of(&first.wish(1))).into();
+        [0, 4].into_iter().for_each(|node| net.start(node));
+        net.run(20_000);
+        let made_up = number(&mut net, 0).expect("the liar's epoch");
+        assert_ne!(number(&mut net, 4), Some(made_up), "stakes: {stakes:?}");
+    }
+}
+
 /// Nodes 4 and 5 have made up an epoch, from a roster of their own.
 /// Open: see `journal/bugs/co10-members-without-stake-stop-a-founding.md`.
 #[test]

@@ -150,7 +150,7 @@ impl Tally {
     }
 }
 
-/// In this history a liar with a quarter of the stake outweighs all others but the node that it misleads.
+/// This history has a liar with a quarter of the stake, who outweighs all others but one.
 #[test]
 fn a_liar_leads_no_heavy_newcomer_to_an_epoch_of_its_own() {
     let seed = 8_100_127;
