@@ -231,3 +231,15 @@ fn young_blocks_that_most_neighbours_hold_need_no_place_in_the_window() {
     net.run_until(30_000, |net| net.undelivered(4, (1..=821).step_by(2)) == 0);
     assert_eq!(net.undelivered(4, (1..=821).step_by(2)), 0);
 }
+
+#[test]
+fn the_leaders_of_400_blocks_with_256_rounds_each_are_all_kept() {
+    let given = roster(members(4, 3), Schedule::Given).with_positions(Positions::Given);
+    let mut net = started(4, given);
+    net.tell([3], 400 * 256);
+    let (now, keys) = (net.now, [0, 1, 2].map(|node| identity(node).key()));
+    for first in (1..400 * 256).step_by(30_000) {
+        net.mesh(3).set_leaders(now, Height(first), &keys.repeat(10_000)).expect("a sound list");
+    }
+    assert_eq!(net.mesh(3).leader(Height(2)), Some(keys[1]));
+}

@@ -14,7 +14,7 @@ use crate::net::{Meddler, Net, TURNS, address, identity, members, pin, roster};
 
 const COUNT: usize = 20;
 
-fn started(count: usize, loss: f64) -> Net {
+pub fn started(count: usize, loss: f64) -> Net {
     let mut net = Net::new(count, roster(members(count, 1), TURNS));
     net.loss = loss;
     net.start_all();
@@ -43,17 +43,22 @@ fn spreads(
     })
 }
 
-fn whereabouts(net: &Net, at: usize, of: usize) -> Vec<SocketAddr> {
+pub fn whereabouts(net: &Net, at: usize, of: usize) -> Vec<SocketAddr> {
     let mesh = net.nodes[at].mesh.as_ref().expect("a running node");
     mesh.overlay().addresses(PeerId(of as u32)).iter().collect()
 }
 
 /// The same port on another host.
-fn elsewhere(node: usize, host: u8) -> SocketAddr {
+pub fn elsewhere(node: usize, host: u8) -> SocketAddr {
     ([127, 9, 9, host], address(node).port()).into()
 }
 
-fn restart_at(net: &mut Net, node: usize, listens: Option<SocketAddr>, says: Option<SocketAddr>) {
+pub fn restart_at(
+    net: &mut Net,
+    node: usize,
+    listens: Option<SocketAddr>,
+    says: Option<SocketAddr>,
+) {
     net.stop(node);
     (net.nodes[node].moved_to, net.nodes[node].config.advertise) = (listens, says.map(Into::into));
     net.start(node);

@@ -192,3 +192,38 @@ fn a_release_is_plain_text_and_later_fields_are_kept_up_to_the_limit() {
     assert!(signed.is_signed::<Ristretto>(&[0; 32]) && !signed.is_signed::<Ristretto>(&[1; 32]));
     assert!(!longest.is_signed::<Ristretto>(&[0; 32]), "the signature covers the later fields");
 }
+
+/// Open, like the next two: see `journal/bugs/up11-reports-are-late-among-thousands.md`.
+#[test]
+#[should_panic = "a change of roster goes unreported"]
+fn among_3000_a_member_that_has_restarted_reports_three_rosters_within_30_s_each() {
+    let (mut own, period) = (Own::new([1; 32]), Duration::from_secs(3000) / REPORTS_PER_S);
+    own.poll_report(at(0), report(ME, 0), None, period).unwrap();
+    // It learns of its last life's report, and outbids that.
+    let mut held = own.poll_report(at(1000), report(ME, 0), Some(1 << 40), period).unwrap().serial;
+    for change in 1..=3 {
+        let next = MemberReport { roster: [change; 8], ..report(ME, 0) };
+        let signed = own.poll_report(at(u64::from(change) * 30_000), next, Some(held), period);
+        held = signed.expect("a change of roster goes unreported").serial;
+    }
+}
+
+#[test]
+#[should_panic = "the move is not heard"]
+fn among_3000_a_move_is_heard_within_30_s_after_nine_restarts() {
+    let (mut log, member) = (Log::default(), PeerId(7));
+    for serial in 1..=9 {
+        let report = report(member, serial).sign::<Ristretto>(&identity(member), &[0; 32]).unwrap();
+        if log.takes(at(serial * 1000), member, serial) {
+            let period = Duration::from_secs(3000) / REPORTS_PER_S;
+            log.insert(at(serial * 1000), member, AgedReport { age_ms: 0, report }, period);
+        }
+    }
+    assert!(log.takes(at(40_000), member, 10), "the move is not heard");
+}
+
+#[test]
+#[should_panic = "the reports take longer"]
+fn a_node_verifies_reports_at_a_pace_that_brings_3000_in_30_s() {
+    assert!(Pair::new().run(2, false) >= 3000 * 2 / 30, "the reports take longer");
+}
