@@ -8,6 +8,6 @@
 
 **Fix.** Every node counts the blocks of its window and its tail that neighbours offer and it lacks, from [one list](../owed-blocks.md). A newcomer waits until there are none. A witness's vote does not. The offers of few neighbours count only while the node is catching up in fact.
 
-**Test.** `an_emptied_witness_is_healthy_only_with_its_whole_tail_*`, `a_handover_waits_until_a_newcomer_has_the_tail` and `a_neighbour_that_offers_blocks_which_do_not_exist_*` in `crates/rhizome-lab/tests/control_plane/owed_blocks.rs`.
+**Test.** `an_emptied_witness_is_healthy_only_with_its_whole_tail`, `a_handover_waits_until_a_newcomer_has_the_tail` and `a_neighbour_that_offers_blocks_which_do_not_exist_*` in `crates/rhizome-lab/tests/control_plane/owed_blocks.rs`.
 
 **Cost.** Replacing a disk, and a handover to a new node, take as long as the tail does.

@@ -8,6 +8,6 @@
 
 **Fix.** The window goes before the tail, for headers and for blocks. See [the list of owed blocks](../owed-blocks.md).
 
-**Test.** `an_emptied_witness_is_healthy_only_with_its_whole_tail_and_is_in_office_long_before` in `crates/rhizome-lab/tests/control_plane/owed_blocks.rs`.
+**Test.** `the_window_goes_after_the_newest_and_before_the_tail_*` in `crates/rhizome-mesh/src/catch_up/owed.rs`.
 
 **Cost.** The tail waits for the window, but for the blocks that are about to be pruned.

@@ -147,7 +147,7 @@ fn a_host_that_learns_the_next_roster_from_a_block_gets_that_block() {
 }
 
 #[test]
-fn an_emptied_witness_is_healthy_only_with_its_whole_tail_and_is_in_office_long_before() {
+fn an_emptied_witness_is_healthy_only_with_its_whole_tail() {
     let mut net = started(4, roster(members(4, 1), TURNS));
     chain(&mut net, 1..=3000, 5, &[]);
     net.wipe(3);
@@ -197,6 +197,7 @@ fn a_neighbour_that_offers_blocks_which_do_not_exist_keeps_no_node_degraded() {
         net.run(1000);
         is_healthy(&net, 3)
     }));
+    assert!(!is_healthy[15], "the lie has no effect at all");
     assert_eq!(is_healthy[45..], [true; 15]);
 }
 

@@ -177,3 +177,26 @@ fn may_produce(height: Height, config: &Config) -> bool {
     let me = config.roster.find(&config.identity.key());
     me.is_some_and(|me| config.roster.may_produce(me, height.0))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::event::Recovered;
+    use crate::fixtures::{ME, at, config, header, multicast};
+
+    #[test]
+    fn the_window_goes_after_the_newest_and_before_the_tail_but_for_what_is_expiring() {
+        let config = Config { retain_blocks: 128, retain_seconds: None, ..config(ME) };
+        let mut multicast = multicast(config.clone(), &[]);
+        let mut table = Table::new(at(0), &Recovered::default(), &config);
+        (1..=400).for_each(|height| table.list(at(0), header(height, 1000), None, &mut multicast));
+        table.trim(at(5000), &Inventories::new(at(0), &config), &mut multicast);
+        let (ranking, mut heights) = (Ranking::of(&table, 8), Vec::from_iter(1..=400));
+        heights.sort_by_key(|&height| ranking.rank(&table, Height(height)));
+        assert!(
+            heights
+                .into_iter()
+                .eq((1..=8).chain((337..=400).rev()).chain(273..=336).chain(9..=272))
+        );
+    }
+}
