@@ -31,7 +31,8 @@ mod wire;
 use std::collections::BTreeMap;
 
 use self::kind::Kind;
-use self::runs::{Plot, play, seeds};
+pub use self::runs::seeds;
+use self::runs::{Plot, play};
 
 /// Unlike `SmallRng`, this one draws the same on every platform and in every release.
 type Dice = rand::rngs::Xoshiro256PlusPlus;
