@@ -37,6 +37,8 @@ A hole went with them. Backlists served only below an inventory's lowest height,
 
 It reshuffled the histories with a fast chain, and seed 8 failed: [young blocks that were not entered had no place in the window](bugs/young-blocks-find-no-place-in-the-window.md).
 
+The histories in which features meet then found that [an emptied node was healthy without blocks that only few neighbours keep](bugs/healthy-without-what-few-neighbours-keep.md).
+
 ## Costs
 
 - `ready and healthy` comes later after a lost disk, by the time that the tail takes. So does a handover to a new witness.

@@ -76,7 +76,7 @@ impl Arrears {
                 Some(entry) => entry.is_lacking() && entry.is_awaited(),
                 None => is_awaited(height),
             };
-            is_lacked && (is_sure || heeds_few && inventories.may_be_widely_kept(height))
+            is_lacked && (is_sure || heeds_few)
         });
         let untold = untold.iter().copied().min().filter(|_| heeds_few || is_most(untold.len()));
         lacked.map(|offers| offers[0]).chain(untold).collect()

@@ -288,22 +288,19 @@ impl Inventories {
 
     /// Whether a third of the neighbours hold a block at a height, or have yet to send the page that would say so.
     pub fn may_be_widely_held(&self, height: Height) -> bool {
-        self.may_be_held_by_a_third_of(self.heard.len(), height)
-    }
-
-    /// The same among the neighbours whose windows reach that far.
-    pub fn may_be_widely_kept(&self, height: Height) -> bool {
-        self.may_be_held_by_a_third_of(self.heard.len() - self.past(height).count(), height)
-    }
-
-    fn may_be_held_by_a_third_of(&self, neighbours: usize, height: Height) -> bool {
         let untold = self.heard.iter().filter(|&(slot, (inventory, _))| {
             inventory.is_full()
                 && Some(height) < self.lowest(slot)
                 && !self.backlists.covers(slot, height)
         });
         let count = self.holders(height).len() + untold.count();
-        count > 0 && count * 3 >= neighbours
+        count > 0 && count * 3 >= self.heard.len()
+    }
+
+    /// Whether a third of those neighbours hold a block whose own heights reach down that far.
+    pub fn is_widely_kept(&self, height: Height) -> bool {
+        let holders = self.holders(height).len();
+        holders > 0 && holders * 3 >= self.heard.len() - self.past(height).count()
     }
 
     /// The neighbours that have sent an inventory.

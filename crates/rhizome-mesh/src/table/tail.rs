@@ -13,8 +13,8 @@
 //! - The tail stays only while all blocks up to the position fit its number and bytes, whether or not the node has them
 //!   yet, and while those that it has stored fit its [space](super::space).
 //! - Within those limits, [`youth`](super::youth) decides which blocks stay, and so do a clock's [`rounds`].
-//! - Blocks in the tail take no [places](retention::Room), so one that is not entered may come late only if most
-//!   neighbours offer it.
+//! - Blocks in the tail take no [places](retention::Room), so one that is not entered may come late only on the
+//!   neighbours' [word](Table::attest).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -50,7 +50,7 @@ pub(super) struct Tail {
     reviewed_at: Time,
     /// The limit that last pushed a young block out, and when.
     limited: Option<(YoungLimit, Time)>,
-    /// The heights up to the position or the edge whose headers wait in the gate, and whose blocks most neighbours offer.
+    /// The heights up to the position or the edge whose headers wait in the gate, and whose blocks enough neighbours offer.
     attested: BTreeSet<Height>,
     /// How many of the blocks that the start found fit the tail's number and bytes.
     pub found: usize,
@@ -162,7 +162,13 @@ impl Table {
     ) -> bool {
         let passed = if self.keeps_by_time() { self.position.reached() } else { Height::ZERO };
         let passed = put_off.filter(|&at| at <= passed || self.is_in_tail(at));
-        let offered = passed.filter(|&at| inventories.do_most_offer(at));
+        // Few neighbours may keep a tail. Their offers count only below a block that this node has missed too.
+        let is_missed =
+            |at| self.within(at..=Height::MAX).next().is_some_and(|next| next.was_missed);
+        let offered = passed.filter(|&at| {
+            inventories.do_most_offer(at)
+                || is_missed(at) && inventories.is_widely_kept(at) && self.has_room_in_tail()
+        });
         let attested = BTreeSet::from_iter(offered);
         let has_news = !attested.is_subset(&self.tail.attested);
         self.tail.attested = attested;
