@@ -63,11 +63,17 @@ impl Story {
     /// Why `rhizome status` would not say "ready and healthy".
     pub fn ailment(&self, node: usize) -> Option<String> {
         let mesh = self.net.nodes[node].mesh.as_ref().expect("a running node");
-        let epoch =
-            mesh.epoch_status().filter(|epoch| epoch.is_changing || !epoch.absent.is_empty());
+        let epoch = mesh.epoch_status().filter(|epoch| {
+            let lacks_office = epoch.is_witness && !epoch.is_in_office;
+            epoch.is_changing
+                || !epoch.absent.is_empty()
+                || lacks_office
+                || epoch.blocks_to_copy > 0
+        });
         match mesh.older_blocks_lacked() {
             _ if !self.net.is_ready(node) => Some(format!("{:?}", mesh.readiness(self.net.now))),
-            0 => epoch.map(|epoch| format!("{} witnesses are absent", epoch.absent.len())),
+            0 if mesh.awaits_handover() => Some("it awaits a handover".into()),
+            0 => epoch.map(|epoch| format!("{epoch:?}")),
             lacked => Some(format!("it lacks {lacked} older blocks")),
         }
     }
