@@ -1,4 +1,4 @@
-//! What the [fetcher](crate::fetcher) does differently at a node that is short of CPU.
+//! What the [fetcher](crate::catch_up::fetcher) does differently at a node that is short of CPU.
 
 use std::time::Duration;
 

@@ -5,7 +5,7 @@
 //! [inventories](crate::inventories) offer it. That is anti-entropy (Demers et al., 1987).
 //!
 //! When there is more to fetch than a line carries, blocks are finished one after another. Those that
-//! are not live share one window of pulls for each sender, in their [turns](crate::turns), and a downlink that is
+//! are not live share one window of pulls for each sender, in their [turns](crate::catch_up::turns), and a downlink that is
 //! too slow for the live ones takes [the nearest to completion](Fetcher::crowded_out) first.
 //! [`shortage`](crate::shortage) has the rules for a node that is short of CPU.
 
@@ -24,11 +24,11 @@ use rhizome_multicast::transfers::Transfers;
 use rhizome_wire::names::Height;
 
 use crate::catch_up::owed::{Rank, Ranking};
+use crate::catch_up::turns::{Turns, is_sought};
 use crate::config::SPREADING_BLOCKS;
 use crate::inventories::Inventories;
 use crate::shortage::own_delay;
 use crate::table::{Entry, Table, WHOLE_BLOCK, parts};
-use crate::turns::{Turns, is_sought};
 
 /// The most missed blocks that are fetched at once. Small ones count [in part](WHOLE_BLOCK), since
 /// round trips and not the downlink decide how fast those come.

@@ -15,7 +15,7 @@ use rhizome_overlay::MAX_NEIGHBOURS;
 use rhizome_wire::names::{BlockName, Height};
 use rhizome_wire::wire::{Feedback, MAX_REPORTS};
 
-use crate::fetcher::MAX_NOTICE;
+use crate::catch_up::fetcher::MAX_NOTICE;
 use crate::table::{Table, retention};
 
 /// With this many blocks being read, only a neighbour that has no read running may start one. So on a slow

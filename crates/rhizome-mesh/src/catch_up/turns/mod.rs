@@ -1,4 +1,4 @@
-//! When the [fetcher](crate::fetcher) may pull the blocks that are not live, and how much at once: only in the
+//! When the [fetcher](crate::catch_up::fetcher) may pull the blocks that are not live, and how much at once: only in the
 //! [slack](rhizome_multicast::slack) that live ones leave.
 //!
 //! | What a live block needs | Old blocks |
