@@ -93,7 +93,7 @@ fn a_block_that_comes_late_stays_for_its_whole_time() {
     net.start(3);
     assert!(net.run_until(60_000, |net| net.undelivered(3, [1]) == 0));
     net.run(9000);
-    assert_eq!(net.get(3, 1), "200");
+    assert!(!net.mesh(3).is_closed(Height(1)));
 }
 
 #[test]
@@ -146,11 +146,16 @@ fn a_shortage_of_disk_prunes_young_blocks_only_once_it_has_lasted_a_minute() {
 #[test]
 fn a_full_disk_closes_no_height_whose_block_is_on_offer() {
     let mut net = started(&[120; 4]);
-    net.mesh(3).set_free_disk(0);
-    net.nodes[3].sync_ms = 10_000;
+    net.stop(3);
     chain(&mut net, 1..=60, 100, &[]);
+    // The node lists the headers, and stores no block.
+    net.nodes[3].filter = Some(Box::new(|frame| !matches!(frame, Frame::Feedback(_))));
+    net.start(3);
+    net.mesh(3).set_free_disk(0);
+    net.run(10_000);
+    assert_eq!(net.undelivered(3, 1..=60), 60);
     net.mesh(3).set_free_disk(1 << 30);
-    net.nodes[3].sync_ms = 0;
+    net.nodes[3].filter = None;
     net.run(30_000);
     assert_eq!((net.undelivered(3, 1..=60), &net.nodes[3].disk.gaps), (0, &vec![]));
 }
@@ -233,4 +238,23 @@ fn without_young_blocks_one_that_comes_late_can_still_be_read_at_once() {
             );
         }
     }
+}
+
+/// See `journal/bugs/le6-shared-cut-passes-for-a-leap.md`.
+#[test]
+#[should_panic(expected = "no gap is reported")]
+fn two_nodes_that_are_cut_off_together_report_what_they_have_lost() {
+    let mut net = started(&[0; 7]);
+    for height in 1..=270 {
+        let side = u8::from((41..=200).contains(&height));
+        (net.nodes[1].side, net.nodes[5].side) = (side, side);
+        let is_taken = (0..200).any(|_| {
+            net.run(if height > 250 { 1000 } else { 40 });
+            net.publish(0, height, bytes(height, 1000, 0)).is_ok()
+        });
+        assert!(is_taken, "the chain stops at {height}");
+    }
+    let is_settled =
+        |node: usize| net.undelivered(node, [100]) == 0 || net.nodes[node].disk.is_gap(100);
+    assert!(is_settled(1) && is_settled(5), "no gap is reported");
 }
