@@ -59,7 +59,9 @@ fn assert_fits(value: &Value, schema: &Value, what: &str) {
     };
     let kind = &schema["type"];
     assert!(is(kind) || list(kind).any(is), "{what}: openapi.json has {kind} for {value}");
-    for name in list(&schema["required"]).filter(|_| !value.is_null()) {
+    // The last release, which `rolling.rs` may run, lacks the newer fields.
+    let is_complete = !value.is_null() && std::env::var_os("RHIZOME_PREVIOUS").is_none();
+    for name in list(&schema["required"]).filter(|_| is_complete) {
         assert!(value.get(name.as_str().unwrap()).is_some(), "{what} lacks {name}");
     }
     for (name, field) in value.as_object().into_iter().flatten() {
