@@ -28,6 +28,7 @@ The alternatives were argued, not built, unless a row says otherwise.
 | When is a missed height given up early? | If most neighbours have pruned it, none offers it, and 5 s have passed | The first neighbours to link may be transports. So the bits `is_filling` stay, which 0.6.0 needs anyway. |
 | How much of a disk? | All but 256 MiB | Half of the manual's 2 GiB is less than the tail's bytes. |
 | And if something else fills it? | The allowance is the highest of the last minute | Pruning at each `ENOSPC` feeds the other program until no young block is left. The node's own growth needs no quick answer, since it does not change the sum of free and taken. |
+| And once it has lasted? | The allowance follows each reading while the disk keeps running full | The first build waited a minute for each halving. A tester's real producer, whose tiny files were a quarter of what they counted, stored for 10 s and was then full for another minute. |
 | And a quota? | A minute of refusals beside free space sets the allowance for half an hour | One refusal may be a passing fault. |
 | Unused rounds under a clock? | The tail keeps what they would push out | Counting them like unnamed heights needs places and refusals too, and then a lone honest producer stops until a host names its heights. |
 

@@ -25,7 +25,7 @@ pub const SMALL_WINDOW: usize = 64;
 pub const MOST_YOUNG_BLOCKS: usize = 8192;
 /// Young blocks get the bytes of a window of blocks that are this large. So no load takes more disk by its young blocks
 /// than the target load takes without them.
-const TARGET_BLOCK_SIZE: u64 = 8 << 20;
+const TARGET_BLOCK_SIZE: usize = 8 << 20;
 /// How many blocks may stay beyond a longer window. Two places are left free, so that the next blocks need not wait
 /// until the oldest is removed.
 pub const SPARE_FILES: usize = SPREADING_BLOCKS - 2;
@@ -44,6 +44,11 @@ pub fn default_retain_seconds(retain_blocks: usize) -> u32 {
 /// The most that a block of this length and its manifests take of a disk.
 pub fn bytes_with_manifests(block_len: usize) -> u64 {
     block_len as u64 / 16 * 17
+}
+
+/// The bytes of young blocks and a window together, if those of the window count as at most so `large`.
+pub fn young_bytes(retain_blocks: usize, large: usize) -> u64 {
+    (retain_blocks + SPARE_FILES) as u64 * large.min(TARGET_BLOCK_SIZE) as u64
 }
 
 /// The bytes that young blocks leave free on a disk, for the blocks that are being written and for other programs.
@@ -157,11 +162,12 @@ impl Config {
         if self.retain_for().is_zero() { 0 } else { MOST_YOUNG_BLOCKS }
     }
 
-    /// The most bytes of those blocks and the window together, with their manifests.
+    /// The most bytes of those blocks and the window together on a disk, with their manifests. In memory they are also
+    /// within those of a window of the largest blocks.
     pub fn most_young_bytes(&self) -> u64 {
         let of_largest =
             self.most_young_blocks() as u64 * bytes_with_manifests(self.roster.max_block_size());
-        of_largest.min((self.retain_blocks + SPARE_FILES) as u64 * TARGET_BLOCK_SIZE)
+        of_largest.min(young_bytes(self.retain_blocks, usize::MAX))
     }
 
     /// By how much those bytes exceed a window of the largest blocks.

@@ -54,8 +54,8 @@ pub struct TransportConfig {
     pub downlink_mbit: Option<u32>,
     /// How many of the highest blocks the host keeps, and are fetched unasked if they were missed.
     pub retain_blocks: usize,
-    /// Older blocks are kept and fetched too until they are this old, within the bytes of `retain_blocks` + 32
-    /// blocks of the largest size or of 8 MiB. By default 120, or 0 if `retain_blocks` is under 64.
+    /// Older blocks are kept and fetched too until they are this old, within the bytes of `retain_blocks` + 30
+    /// blocks of 8 MiB, or in memory of the largest size if that is less. By default 120, or 0 if `retain_blocks` is under 64.
     pub retain_seconds: Option<u32>,
     /// How many neighbours must have listed their heights before it is ready. By default three, or
     /// half of those that it can have. It never waits for more than it can have.

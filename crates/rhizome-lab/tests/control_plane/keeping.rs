@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use rhizome_mesh::wire::{Frame, Inventory};
-use rhizome_mesh::{Height, Roster, SlotClock, Time, YoungLimit};
+use rhizome_mesh::{Height, Origin, Roster, SlotClock, Time, YoungLimit};
 
 use crate::chain;
 use crate::net::{Net, TURNS, bytes, members, roster};
@@ -257,4 +257,32 @@ fn two_nodes_that_are_cut_off_together_report_what_they_have_lost() {
     let is_settled =
         |node: usize| net.undelivered(node, [100]) == 0 || net.nodes[node].disk.is_gap(100);
     assert!(is_settled(1) && is_settled(5), "no gap is reported");
+}
+
+fn with_largest_block(size: usize) -> Roster {
+    Roster::new("control", 1500, size, TURNS, members(3, 1)).expect("a roster")
+}
+
+#[test]
+fn young_blocks_get_their_bytes_after_a_reload_has_raised_the_largest_block() {
+    let mut net = started_under(with_largest_block(1000), &[600; 3]);
+    net.reload(&with_largest_block(1 << 20));
+    for height in 1..=40 {
+        assert_eq!(net.publish(0, height, bytes(height, 1 << 20, 0)), Ok(()));
+        net.run(200);
+    }
+    net.run(3000);
+    assert_eq!(net.nodes[2].disk.floor, 0);
+}
+
+#[test]
+fn in_memory_they_stay_within_the_bytes_of_a_window_of_the_largest_blocks() {
+    let mut net = started_under(with_largest_block(1000), &[600; 3]);
+    net.nodes[2].disk.origin = Origin::Memory;
+    net.start(2);
+    net.run(5000);
+    chain(&mut net, 1..=100, 100, &[]);
+    net.run(3000);
+    let kept = [1, 2].map(|node| net.nodes[node].disk.blocks.len());
+    assert!(kept[0] == 100 && (RETAIN..=RETAIN + 30).contains(&kept[1]), "{kept:?}");
 }

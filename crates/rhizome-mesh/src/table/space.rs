@@ -2,13 +2,14 @@
 //!
 //! The blocks never grow into the disk's last free space. But a shortage that something else causes may pass, and a
 //! pruning is final. So the allowance rises at once, and falls only for a shortage that has lasted for [`PASSING`].
+//! From then on it follows each reading, for as long as the disk keeps running full.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rhizome_link::Time;
 
-use crate::config::{BYTES_BESIDE_A_BLOCK, FILES_LEFT_FREE, bytes_left_free};
+use crate::config::{BYTES_BESIDE_A_BLOCK, FILES_LEFT_FREE};
 use crate::report::YoungLimit;
 
 /// A shorter shortage prunes nothing. By default, neighbours keep the blocks that come meanwhile for twice as long.
@@ -35,6 +36,7 @@ impl Amount {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Space {
     bytes: Allowance,
     files: Allowance,
@@ -43,20 +45,13 @@ pub(super) struct Space {
 }
 
 impl Space {
-    pub fn new(max_block_size: usize) -> Space {
-        Space {
-            bytes: Allowance::leaving(bytes_left_free(max_block_size)),
-            files: Allowance::leaving(FILES_LEFT_FREE),
-            refusals: None,
-        }
-    }
-
-    pub fn record_free_bytes(&mut self, now: Time, free: u64, stored: Amount) {
-        self.bytes.record(now, free, stored.on_disk());
+    /// Takes in the `free` bytes, of which the blocks are to leave a `margin`.
+    pub fn record_free_bytes(&mut self, now: Time, (free, margin): (u64, u64), stored: Amount) {
+        self.bytes.record(now, (free, margin), stored.on_disk());
     }
 
     pub fn record_free_files(&mut self, now: Time, free: u64, stored: Amount) {
-        self.files.record(now, free, stored.blocks as u64);
+        self.files.record(now, (free, FILES_LEFT_FREE), stored.blocks as u64);
     }
 
     /// Takes in a write that has found no room. A user's quota shows in no other way.
@@ -85,6 +80,7 @@ impl Space {
 }
 
 /// What the blocks may take of a disk's bytes, or of its inodes.
+#[derive(Default)]
 struct Allowance {
     /// What stays free. A small disk keeps half of its room.
     margin: u64,
@@ -94,26 +90,30 @@ struct Allowance {
     quota: Option<(Time, u64)>,
     /// The last reading explains why a write finds no room.
     is_short: bool,
+    /// Until when a shortage counts at once, since it continues one that has lasted.
+    lasting_until: Time,
 }
 
 impl Allowance {
-    fn leaving(margin: u64) -> Allowance {
-        Allowance { margin, recent: VecDeque::new(), quota: None, is_short: false }
-    }
-
     fn of(&self, room: u64) -> u64 {
         room - self.margin.min(room / 2)
     }
 
-    fn record(&mut self, now: Time, free: u64, taken: u64) {
+    fn record(&mut self, now: Time, (free, margin): (u64, u64), taken: u64) {
+        self.margin = margin;
         // The blocks that a start finds have fitted until now.
         let (_, last) = self.recent.pop_back().unwrap_or((now, taken));
         self.recent.push_back((now, last));
-        let allowed = self.of(free.saturating_add(taken));
+        let room = free.saturating_add(taken);
+        let allowed = self.of(room);
         while self.recent.pop_back_if(|&mut (_, earlier)| earlier <= allowed).is_some() {}
         while self.recent.pop_front_if(|&mut (until, _)| now - until >= PASSING).is_some() {}
         self.recent.push_back((now, allowed));
-        self.is_short = free < self.margin / 4;
+        self.is_short = free <= (room - allowed) / 4;
+        let has_lasted = self.recent.front().is_some_and(|&(_, most)| most < taken);
+        if self.is_short && (has_lasted || now < self.lasting_until) {
+            (self.recent, self.lasting_until) = ([(now, allowed)].into(), now + PASSING);
+        }
     }
 
     fn set_quota(&mut self, now: Time, taken: u64) {
@@ -136,14 +136,15 @@ mod tests {
     use super::*;
     use crate::fixtures::at;
 
+    const MARGIN: u64 = 256 << 20;
     const STORED: Amount = Amount { blocks: 4000, bytes: 100 << 20 };
 
     /// Whether the blocks must give way after each second of a story that gives the free bytes, and whether a write fails.
     fn gives_way(story: impl Fn(u64) -> (u64, bool)) -> Vec<u64> {
-        let mut space = Space::new(1 << 20);
+        let mut space = Space::default();
         let is_exceeded = |&second: &u64| {
             let (now, (free, fails)) = (at(second * 1000), story(second));
-            space.record_free_bytes(now, free, STORED);
+            space.record_free_bytes(now, (free, MARGIN), STORED);
             if fails {
                 space.record_refusal(now, STORED);
             }
@@ -160,6 +161,17 @@ mod tests {
         assert_eq!(full_during(0..59), []);
         assert_eq!(full_during(100..159), []);
         assert_eq!(full_during(100..163), [160, 161, 162]);
+    }
+
+    #[test]
+    fn once_a_shortage_has_lasted_the_blocks_give_way_until_it_ends() {
+        let (mut space, half) = (Space::default(), Amount { blocks: 2000, bytes: 50 << 20 });
+        (0..=60).for_each(|second| space.record_free_bytes(at(second * 1000), (0, MARGIN), STORED));
+        assert_eq!(space.exceeded_by(at(60_000), half), None);
+        // The files that went were smaller than they count, so the disk is soon full again.
+        space.record_free_bytes(at(61_000), (80 << 20, MARGIN), half);
+        space.record_free_bytes(at(70_000), (0, MARGIN), half);
+        assert_eq!(space.exceeded_by(at(70_000), half), Some(YoungLimit::Disk));
     }
 
     #[test]

@@ -26,7 +26,8 @@ use rhizome_wire::names::Height;
 use super::space::{Amount, Space};
 use super::youth::Youth;
 use super::{Entry, Table, keys, retention, rounds};
-use crate::config::{Config, MOST_YOUNG_BLOCKS, SPREADING_BLOCKS};
+use crate::config::{Config, MOST_YOUNG_BLOCKS, SPREADING_BLOCKS, bytes_left_free, young_bytes};
+use crate::event::Origin;
 use crate::inventories::Inventories;
 use crate::report::YoungLimit;
 
@@ -39,8 +40,8 @@ const MOST_LACKING: usize = 256;
 pub(super) struct Tail {
     /// How long a block is young.
     keep_for: Duration,
-    /// The bytes that the tail and the window may take together.
-    most_bytes: u64,
+    /// The host keeps its blocks in memory, which it has sized by the window.
+    is_in_memory: bool,
     youth: Youth,
     space: Space,
     /// What [`rounds::oldest_sure`] last gave, and when to ask again.
@@ -57,27 +58,18 @@ pub(super) struct Tail {
 }
 
 impl Tail {
-    pub fn new(now: Time, config: &Config) -> Tail {
+    pub fn new(now: Time, config: &Config, origin: Origin) -> Tail {
         Tail {
             keep_for: config.retain_for(),
-            most_bytes: config.most_young_bytes(),
+            is_in_memory: origin == Origin::Memory,
             youth: Youth::lasting(config.retain_for()),
-            space: Space::new(config.roster.max_block_size()),
+            space: Space::default(),
             sure_window: (Height::MAX, now),
             kept_from: None,
             reviewed_at: now,
             limited: None,
             attested: BTreeSet::new(),
             found: 0,
-        }
-    }
-
-    /// The limit that these blocks are over, on any disk.
-    fn exceeded_by(&self, all: Amount) -> Option<YoungLimit> {
-        if all.blocks > MOST_YOUNG_BLOCKS {
-            Some(YoungLimit::Blocks)
-        } else {
-            (all.bytes > self.most_bytes).then_some(YoungLimit::Bytes)
         }
     }
 }
@@ -90,7 +82,9 @@ impl Table {
 
     /// See [`Mesh::set_free_disk`](crate::Mesh::set_free_disk).
     pub fn set_free_disk(&mut self, bytes: u64) {
-        self.tail.space.record_free_bytes(self.tail.reviewed_at, bytes, self.stored_amount());
+        let (margin, stored) =
+            (bytes_left_free(self.roster.max_block_size()), self.stored_amount());
+        self.tail.space.record_free_bytes(self.tail.reviewed_at, (bytes, margin), stored);
     }
 
     /// See [`Mesh::set_free_files`](crate::Mesh::set_free_files).
@@ -149,7 +143,7 @@ impl Table {
         let mut bytes = 0;
         let fitting = self.entries.values().zip(1..).take_while(|&(entry, blocks)| {
             bytes += entry.disk_bytes();
-            self.tail.exceeded_by(Amount { blocks, bytes }).is_none()
+            self.exceeded_anywhere_by(Amount { blocks, bytes }).is_none()
         });
         self.tail.found = if self.keeps_by_time() { fitting.count() } else { 0 };
     }
@@ -256,7 +250,7 @@ impl Table {
                 let limit = self.exceeded_by(all, stored);
                 // Closing a height that has no file frees space only by the blocks above it, of which a window stays.
                 let may_stay_open = limit.is_none()
-                    || self.tail.exceeded_by(all).is_none()
+                    || self.exceeded_anywhere_by(all).is_none()
                         && stored.blocks <= self.retain + SPREADING_BLOCKS;
                 let previous = self.signed_previous(entry);
                 let hole = || passed.plus(1)..=previous;
@@ -291,7 +285,19 @@ impl Table {
 
     /// The limit that `all` these blocks are over, of which some are `stored`.
     fn exceeded_by(&self, all: Amount, stored: Amount) -> Option<YoungLimit> {
-        self.tail.exceeded_by(all).or(self.tail.space.exceeded_by(self.tail.reviewed_at, stored))
+        self.exceeded_anywhere_by(all)
+            .or(self.tail.space.exceeded_by(self.tail.reviewed_at, stored))
+    }
+
+    /// The limit that these blocks are over, on any disk.
+    fn exceeded_anywhere_by(&self, all: Amount) -> Option<YoungLimit> {
+        let largest =
+            if self.tail.is_in_memory { self.roster.max_block_size() } else { usize::MAX };
+        if all.blocks > MOST_YOUNG_BLOCKS {
+            Some(YoungLimit::Blocks)
+        } else {
+            (all.bytes > young_bytes(self.retain, largest)).then_some(YoungLimit::Bytes)
+        }
     }
 
     fn listed_amount(&self) -> Amount {
