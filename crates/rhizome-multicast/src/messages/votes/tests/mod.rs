@@ -1,4 +1,5 @@
 mod large;
+mod limits;
 mod load;
 mod net;
 mod third_parties;
