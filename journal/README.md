@@ -121,7 +121,8 @@ subscription, a *status* is feedback, *spares* are parity and a *margin* is redu
 | [Blocks that linger](lingering.md) | superseded | [Keeping blocks by time and bytes](retention-by-time.md) |
 | [Keeping blocks by time and bytes](retention-by-time.md) | current | |
 | [Hundreds of blocks a second](block-rate.md) | current | |
-| [Old blocks get the slack](slack.md) | current | |
+| [Old blocks get the slack](slack.md) | partly superseded | [Only a real shortage slows a catch-up](supply.md) |
+| [Only a real shortage slows a catch-up](supply.md) | current | |
 | [Slow machines relay less](slow-machines.md) | current | |
 | [A producer's backlog after a crash](producer-backlog.md) | current | |
 | [Lines that pass keepalives and fail blocks](filters-reordering-and-full-uplinks.md) | current | |

@@ -24,7 +24,7 @@ Each bound is for one neighbour, unless it says otherwise. Each row names tests 
 | Feedback | Manifests sent | They go before others' pieces only until 4 copies of each have gone. 32 waste the generation, and a peer that wastes two is served after live traffic. | `a_neighbour_that_never_admits_to_a_manifest_is_soon_served_after_live_traffic` |
 | Feedback | Catch-up sent | After live blocks, and in turn with other neighbours, however much it requests. | `a_neighbour_that_has_requested_much_catch_up_only_takes_turns_with_one_that_asks_later` |
 | Feedback | Requests passed on | For parity, only while the block is live. | `a_whole_block_wants_parity_for_a_peer_only_while_it_is_live` |
-| Feedback, requests for generators | Blocks read from disk | 8 a second, or up to 32 of under 4 generations. While 4 are being read for anyone, one at a time. | `a_neighbour_has_only_so_many_blocks_read_in_a_second`, `a_neighbour_that_keeps_a_slow_disk_busy_leaves_each_other_one_a_read` |
+| Feedback, requests for generators | Blocks read from disk | 64 MiB a second, in which each counts as at least 256 KiB, and twice what leaves the window. While 4 are being read for anyone, one at a time. | `a_neighbours_reads_are_rationed_by_their_bytes`, `a_new_link_brings_no_new_burst`, `a_neighbour_that_keeps_a_slow_disk_busy_leaves_each_other_one_a_read` |
 | Requests of any kind, fingerprints | Headers, requests for them, offers, generators, receipts and feedback of stored blocks, in reply | 200 at once, then 500 a second. | `a_neighbour_gets_only_so_many_replies` |
 | Queries | Searches and look-ups | 128 look-ups a second, and 4,096 searches for all neighbours. A flood is charged to its signer: 16, then 4 a second. | `a_neighbours_queries_cause_few_reads_of_the_disk`, `a_member_can_flood_only_its_share_and_leaves_the_others_theirs` |
 | Flooded queries | Signature checks, queries passed on | One check for each flood that its signer pays for, and 64 a second that nobody does. A false signature cuts it off. Each is passed on three times. | `a_link_has_only_so_many_signatures_checked_that_no_member_pays_for`, `a_query_is_passed_on_three_times_however_often_it_comes_and_never_unsigned` |

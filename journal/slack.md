@@ -2,6 +2,8 @@
 
 **A node neither sends nor requests an old block while a live one can still be on time. Old blocks keep a quarter of the time.** After a simulated heal on crowded machines, the p99 of live blocks fell from 2.40 to 1.35 s, and catching up took 25 s for 19.
 
+Since [only a real shortage slows a catch-up](supply.md), this holds only at crowded nodes.
+
 ## The problem
 
 Among 2,965 real nodes, untouched nodes went from 1,370 to 2,010 ms when a sixth returned. Catching up took the cores of live blocks. The uplink's queue puts live blocks first, but on a line with room that holds nothing back.
