@@ -27,3 +27,7 @@ A confirmed block's holders are a quorum, so the keys without a record can never
 **Cost.** Two syncs before a key's first delivery. To begin a network again with the same name and keys, all its witnesses must run, or the records must be deleted.
 
 **Still open** where the key's folder is read-only, as under the manual's unit and in its container, or is lost with the disk. Only the closed `genesis` line helps there. `nor_does_one_that_cannot_write_beside_its_keys` in `foundings.rs` is expected to fail.
+
+**Also open without epochs,** where under two members are public. A tester of this fix showed a false 404 and a second 201 there on real processes, after three of four had lost their directories and kept their records.
+The record holds back only the taking of office, and such a network has no office and no `genesis` line: an empty disk vouches at once. No cure was tried, for lack of time. The producer's recall and the polls of its pins would both have to wait for every witness while all that answer are empty.
+`nor_does_one_without_epochs` in `foundings.rs` is expected to fail.

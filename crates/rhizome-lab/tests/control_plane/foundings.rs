@@ -4,7 +4,7 @@ use rhizome_mesh::{Genesis, Member, Origin, Roster, Schedule};
 
 use crate::custody::confirm_all;
 use crate::epochs::{cut_off, number, put, refounded, running, staked};
-use crate::net::{Net, identity, members, roster};
+use crate::net::{Net, identity, members, pin, roster};
 
 fn any_is_ready(net: &mut Net, nodes: std::ops::Range<usize>) -> bool {
     net.run_until(20_000, |net| nodes.clone().any(|node| net.is_ready(node)))
@@ -192,6 +192,26 @@ fn a_quorum_that_starts_without_its_directories_forgets_no_confirmed_block() {
 #[should_panic(expected = "the confirmed block is denied")]
 fn nor_does_one_that_cannot_write_beside_its_keys() {
     lose_a_quorums_directories(false);
+}
+
+/// Open: see `journal/bugs/b11-upgrade-without-directories.md`. Only the producer is public, so there are no epochs.
+#[test]
+#[should_panic(expected = "the confirmed block is denied")]
+fn nor_does_one_without_epochs() {
+    let mut all = members(4, 1);
+    all[1..].iter_mut().for_each(|member| member.address = Default::default());
+    let mut net = Net::new(4, roster(all, Schedule::Any));
+    for node in 0..4 {
+        net.nodes[node].config.pins = (0..4).filter(|&other| other != node).map(pin).collect();
+    }
+    net.start_all();
+    confirm_all(&mut net, [1]);
+    net.run(1000);
+    net.stop(3);
+    (0..3).for_each(|node| net.wipe(node));
+    (0..3).for_each(|node| net.start(node));
+    net.run(30_000);
+    assert_ne!(net.request(1, 1), "404", "the confirmed block is denied");
 }
 
 #[test]

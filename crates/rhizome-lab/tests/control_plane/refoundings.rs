@@ -4,7 +4,7 @@ use rhizome_mesh::{Finality, Genesis, Height, Positions, Schedule};
 
 use crate::custody::confirm_all;
 use crate::epochs::{number, put, refounded, running, staked};
-use crate::net::{bytes, members, roster};
+use crate::net::{Net, bytes, members, roster};
 use crate::returns::is_healthy;
 
 #[test]
@@ -36,6 +36,33 @@ fn a_witness_that_has_loaded_a_refounding_alone_returns_when_that_is_called_off(
     net.stop(4);
     assert!(is_healthy(&net, 1) && net.is_ready(1));
     confirm_all(&mut net, [2]);
+}
+
+/// Witness 2 starts with the line on an empty disk, or on its own beside three newcomers: four of eight are no quorum.
+#[test]
+fn so_does_one_with_an_empty_disk_and_one_that_newcomers_have_joined() {
+    for has_newcomers in [false, true] {
+        let old = staked(8, 0..4);
+        let mut net = Net::new(8, old.clone());
+        (0..4).for_each(|node| net.start(node));
+        net.run(10_000);
+        let old = old.clone().with_genesis(Genesis::of(&old.wish(1)));
+        confirm_all(&mut net, [1]);
+        let (starters, witnesses) =
+            if has_newcomers { (&[2, 4, 5, 6][..], 0..8) } else { (&[2][..], 0..4) };
+        if !has_newcomers {
+            net.wipe(2);
+        }
+        for &node in starters {
+            net.nodes[node].config.roster = refounded(staked(8, witnesses.clone()), 1).into();
+            net.start(node);
+        }
+        net.run(4000);
+        (4..8).for_each(|node| net.stop(node));
+        net.reload(&old);
+        let is_back = net.run_until(30_000, |net| is_healthy(net, 2) && net.is_ready(2));
+        assert!(is_back, "it is stranded; with newcomers: {has_newcomers}");
+    }
 }
 
 #[test]

@@ -617,7 +617,7 @@ impl Epochs {
         let own = self.epoch();
         if let Some(genesis) = self.genesis.as_ref().filter(|_| !self.is_watching())
             && own.is_none()
-            && (self.record.is_none() || self.is_refounding_agreed(now, genesis))
+            && (!self.may_be_called_off() || self.is_refounding_agreed(now, genesis))
         {
             return Some(genesis.clone());
         }
@@ -649,6 +649,11 @@ impl Epochs {
             request.map(|(source, page)| (source, Frame::EpochRequest { epoch: digest, page })),
         );
         None
+    }
+
+    /// Whether the roster's line may be a refounding that has yet to begin. An empty disk can tell only by the line.
+    fn may_be_called_off(&self) -> bool {
+        self.record.is_some() || self.line.is_some_and(|line| line.open && line.epoch > 0)
     }
 
     /// Whether enough of a refounding's witnesses have left their old epochs. Until then the operator can call it off,
