@@ -4,9 +4,11 @@
 //! is about a header. A node whose judge has refused one twin would waive the height, unless it is shown the other.
 //! So a node that knows of twins sends each neighbour those that it admits, on each new link and at each request.
 //!
-//! Invariant: the room is each producer's own, so none can crowd out another's header.
+//! Invariant: each open height has room for two headers. The room for further ones is each producer's own, so none can
+//! crowd out another's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rhizome_link::Time;
@@ -17,7 +19,7 @@ use rhizome_wire::header::SignedHeader;
 use rhizome_wire::names::Height;
 use rhizome_wire::wire::Frame;
 
-const MAX_PER_PRODUCER: usize = 128;
+const MAX_FURTHER: usize = 128;
 const TELL_EVERY: Duration = Duration::from_millis(250);
 /// The most headers that a neighbour gets at once.
 const TOLD_AT_ONCE: usize = 4;
@@ -29,6 +31,8 @@ type Key = (Height, PublicKey);
 #[derive(Default)]
 pub(crate) struct Twins {
     known: BTreeMap<Key, SignedHeader>,
+    /// Each producer's heights at which its header came third or later.
+    further: BTreeMap<PublicKey, BTreeSet<Height>>,
     /// How many more copies each neighbour gets.
     untold: Slots<BTreeMap<Key, u8>>,
     tell_at: Time,
@@ -61,17 +65,21 @@ impl Twins {
         for untold in self.untold.values_mut() {
             untold.insert(key, COPIES);
         }
-        let mut own = self.known.keys().rev().filter(|other| other.1 == key.1);
-        if let Some(&oldest) = own.nth(MAX_PER_PRODUCER) {
-            self.known.remove(&oldest);
+        if self.known.range(keys_at(key.0)).nth(2).is_some() {
+            let further = self.further.entry(key.1).or_default();
+            further.insert(key.0);
+            if further.len() > MAX_FURTHER
+                && let Some(oldest) = further.pop_first()
+            {
+                self.known.remove(&(oldest, key.1));
+            }
         }
     }
 
     pub fn handle_request(&mut self, slot: Slot, heights: &[Height]) {
         let Some(untold) = self.untold.get_mut(slot) else { return };
         for &height in heights {
-            let above = self.known.range((height, PublicKey([0; 32]))..).map(|(&key, _)| key);
-            untold.extend(above.take_while(|key| key.0 == height).map(|key| (key, COPIES)));
+            untold.extend(self.known.range(keys_at(height)).map(|(&key, _)| (key, COPIES)));
         }
     }
 
@@ -94,6 +102,10 @@ impl Twins {
             }
         }
     }
+}
+
+fn keys_at(height: Height) -> RangeInclusive<Key> {
+    (height, PublicKey([0; 32]))..=(height, PublicKey([u8::MAX; 32]))
 }
 
 fn key_of(header: &SignedHeader) -> Key {

@@ -291,7 +291,7 @@ impl Config {
     /// Brings the data directory to this release's format, after which the node cannot go back. The node must be stopped.
     pub fn migrate(&self) -> Result<(), OpenError> {
         let (directory, _lock) = Directory::lock(&self.data_dir)?;
-        keep_reading(&self.roster, self.roster_file.as_deref(), &directory)?;
+        keep_reading(self.roster_file.as_deref(), &directory)?;
         Store::migrate(directory, self.label(), rand::random())
     }
 

@@ -64,9 +64,14 @@ fn check_lists(config: &Config) -> Result<(), ConfigError> {
     };
     let list = |member: &Member| BTreeSet::from_iter(member.witnesses.iter().copied());
     let with_itself = |member: &Member| &list(member) | &BTreeSet::from([member.key]);
+    // The public member is in every quorum. Where it is a producer's only witness, its lost disk is more than a third.
+    let is_public = |key: &PublicKey| roster.standing_of(key) == Standing::Public;
+    let lists_hidden = |member: &Member| !member.witnesses.iter().all(is_public);
     let is_rival = |other: &Member| {
         let (ours, theirs) = (own.term(), other.term());
-        ours.start() <= theirs.end()
+        lists_hidden(own)
+            && lists_hidden(other)
+            && ours.start() <= theirs.end()
             && theirs.start() <= ours.end()
             && list(other) != list(own)
             && with_itself(other) != with_itself(own)

@@ -159,7 +159,7 @@ pub enum ConfigError {
     NoCommonWitnesses,
     /// Without epochs only the public member would be in both producers' quorums, and it is no witness of theirs.
     #[error(
-        "with hidden members and one public one, producers that may sign the same height need the same `witnesses`, or both could have a block confirmed there; give them one list, or a schedule, or give a second member an address"
+        "with hidden members and one public one, producers that may sign the same height need the same `witnesses`, or both could have a block confirmed there; give them one list or a schedule, or give a second member an address; other witnesses need `rhizome roster refound`"
     )]
     RivalLists,
     /// The public member forwards only to public ones.

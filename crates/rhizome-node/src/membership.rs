@@ -1,16 +1,17 @@
 //! Changing the roster and the pins of a running node.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rhizome_mesh::{Pin, PublicKey, Roster, RosterError, SiftedEntry};
+use rhizome_mesh::{Pin, Roster, RosterError, SiftedEntry};
 use serde::Deserialize;
 use tracing::error;
 
 use crate::roster_file::{RosterFiles, forget_given_roster};
 use crate::runtime::{Driver, Shared};
 use crate::sans_io::Standpoint;
-use crate::store::{GivenRoster, SaveError, narrow_roster};
+use crate::store::{GivenRoster, SaveError, Store};
 use crate::{ConfigError, Node, ReloadError, Reloaded, RosterSource, Settings};
 
 /// How a roster is taken.
@@ -33,7 +34,7 @@ pub struct RosterEdits {
     /// [Sifts](Roster::sift_next_after) the entries, with this seed for the newcomers' salts.
     pub sift_with: Option<[u8; 32]>,
     /// For sifting: the highest height that may be signed before every node has this roster. Without it the node goes by
-    /// each member's newest block in its own log, which a node that is behind may lack.
+    /// the blocks that it holds, which others may lack or have pruned.
     pub signed_up_to: Option<u64>,
     /// Gives the roster this [number](Roster::with_number), in place of any in its text.
     pub number: Option<u64>,
@@ -114,13 +115,9 @@ impl Node {
         let (files, last) = (one_at_a_time.clone().ok_or(ReloadError::NoFile)?, self.roster());
         let shared = Arc::clone(&self.0.shared);
         let read = move || {
-            let signed_up_to = |member: &PublicKey| match edits.signed_up_to {
-                _ if options.disown => 0,
-                Some(height) => height,
-                None => shared.store.ledger().highest_owned(member, &last),
-            };
             let (roster, sifted) = match edits.sift_with {
-                Some(seed) => last.sift_next_after(&toml, seed, signed_up_to)?,
+                Some(seed) if options.disown => last.sift_next(&toml, seed)?,
+                Some(seed) => sift(&last, (&toml, seed), edits.signed_up_to, &shared.store)?,
                 None => (Roster::from_bytes(&toml)?, Vec::new()),
             };
             Ok::<_, RosterError>((
@@ -196,11 +193,6 @@ impl Node {
             }
             return Ok(tried);
         }
-        if let Some(roster) = roster.clone() {
-            let shared = Arc::clone(&shared);
-            let end = move || narrow_roster::end_narrow(shared.store.disk(), &roster);
-            aside(end).await?.map_err(ReloadError::Disk)?;
-        }
         match (given, roster.clone()) {
             (Given::Leave, _) | (_, None) => {}
             (Given::Forget, _) => {
@@ -246,6 +238,28 @@ impl Node {
         };
         Ok(aside(check).await??)
     }
+}
+
+/// Sifts the roster that follows the `last`. With no height `signed_up_to`, a member keeps its last keys only where this
+/// node would otherwise refuse the roster. So whatever 0.6.0 takes comes out alike in both releases.
+fn sift(
+    last: &Roster,
+    (toml, seed): (&[u8], [u8; 32]),
+    signed_up_to: Option<u64>,
+    store: &Store,
+) -> Result<(Roster, Vec<SiftedEntry>), RosterError> {
+    let sifted = last.sift_next_after(toml, seed, |_| signed_up_to.unwrap_or(0))?;
+    if signed_up_to.is_some() {
+        return Ok(sifted);
+    }
+    let ledger = store.ledger().clone();
+    let disowned = ledger.disowned_by(&sifted.0).filter(|block| !block.is_disowned_by(last));
+    let highest =
+        BTreeMap::from_iter(disowned.filter_map(|block| Some((block.producer()?, block.height))));
+    if highest.is_empty() {
+        return Ok(sifted);
+    }
+    last.sift_next_after(toml, seed, |member| highest.get(member).copied().unwrap_or(0))
 }
 
 /// An operator's edit of one address keeps the number. Two rosters with one number from a client are a mistake, as are

@@ -42,7 +42,7 @@ impl RosterFiles {
         let given = parse_given(&given_path, &text)?;
         let source = if replaces.is_of(&bytes) {
             RosterSource::Client
-        } else if self.parse(&bytes)? == given {
+        } else if self.parse(&bytes)?.hash() == given.hash() {
             RosterSource::EditedFile
         } else {
             RosterSource::ClientDespiteEdit
@@ -101,18 +101,11 @@ fn parse_given(path: &Path, text: &str) -> Result<Roster, ConfigError> {
 }
 
 /// Has later starts read the roster file as this one has. It must come before the directory is migrated.
-pub(crate) fn keep_reading(
-    roster: &Roster,
-    file: Option<&Path>,
-    disk: &dyn Disk,
-) -> io::Result<()> {
-    narrow_roster::end_narrow(disk, roster)?;
+pub(crate) fn keep_reading(file: Option<&Path>, disk: &dyn Disk) -> io::Result<()> {
     let file = file.filter(|_| narrow_roster::is_of_earlier_release(disk));
-    let Some(file) = file else { return Ok(()) };
-    let bytes = fs::read(file)?;
-    let is_narrowed = |wide: Roster| wide != *roster && wide.narrowed() == *roster;
-    if Roster::from_bytes(&bytes).is_ok_and(is_narrowed) {
-        narrow_roster::keep_narrow(disk, &bytes, roster)?;
+    let Some(bytes) = file.map(fs::read).transpose()? else { return Ok(()) };
+    if Roster::from_bytes(&bytes).is_ok_and(|wide| wide.hash() != wide.narrowed().hash()) {
+        narrow_roster::keep_narrow(disk, &bytes)?;
     }
     Ok(())
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use rhizome_mesh::{PublicKey, Roster, SignedHeader};
+use rhizome_mesh::{Roster, SignedHeader};
 
 use super::lookup::{Lookup, unreadable};
 use super::outline::{MEMBERS, Outline};
@@ -21,16 +21,6 @@ impl Ledger {
     pub fn disowned_by<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = &'a Header> {
         let delivered = self.heights().filter_map(|height| self.delivered(height));
         delivered.chain(self.unfinished()).filter(|header| header.is_disowned_by(roster))
-    }
-
-    /// The highest height of a producer's blocks here that `roster` admits, pruned ones too, or else 0.
-    pub fn highest_owned(&self, producer: &PublicKey, roster: &Roster) -> u64 {
-        let delivered = self.heights().filter_map(|height| self.delivered(height));
-        let known = delivered.chain(self.unfinished()).chain(self.highest(producer));
-        let owned = known.filter(|header| {
-            header.producer() == Some(*producer) && !header.is_disowned_by(roster)
-        });
-        owned.map(|header| header.height).max().unwrap_or(0)
     }
 
     /// The heights of the blocks that `roster` disowns and the last roster in force on `disk` did not.

@@ -136,7 +136,7 @@ impl Header {
 
     /// The generators that the header names, if the roster has them, or had them earlier.
     pub fn generators_in<'a>(&self, roster: &'a Roster) -> Option<&'a [u8]> {
-        let all = &roster.member(roster.id(&self.producer)?).generators;
+        let all = roster.generators_of(&self.producer)?;
         all.get(..self.geometry.width() * POINT_BYTES).filter(|first| self.names(first))
     }
 

@@ -61,6 +61,8 @@ fn a_member_behind_relays_that_hold_a_refused_twin_gets_the_leaders_block() {
         let mut net = screened(0, 0);
         net.loss = loss;
         confirm(&mut net, 0);
+        net.run(3000);
+        assert!(loss > 0.0 || net.undelivered(HIDDEN, [1]) == 0, "the block takes over 3 s");
         assert_gets_the_leaders_block(&mut net, HIDDEN, 0);
     }
 }
@@ -89,6 +91,30 @@ fn so_it_does_if_it_and_its_relays_were_away_and_it_is_not_ready_before() {
     assert!(net.run_until(15_000, |net| net.is_ready(HIDDEN)));
     assert_eq!(net.undelivered(HIDDEN, [1]), 0, "it is ready without the block");
     assert_gets_the_leaders_block(&mut net, HIDDEN, 0);
+}
+
+#[test]
+fn so_it_does_at_each_of_150_heights() {
+    let mut net = screened(0, 0);
+    net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 256);
+    (0..NODES).for_each(|node| start(&mut net, node, 0));
+    net.run(15_000);
+    net.stop(HIDDEN);
+    for height in 2..=151 {
+        net.tell(0..NODES, height);
+        for producer in [USURPERS[0], 0] {
+            let is_taken = |net: &mut Net| {
+                net.run(50);
+                net.publish(producer, height, bytes(height, 1000, 0)).is_ok()
+            };
+            assert!((0..100).any(|_| is_taken(&mut net)), "{producer} cannot publish {height}");
+        }
+    }
+    net.run(2000);
+    start(&mut net, HIDDEN, 0);
+    net.tell([HIDDEN], 151);
+    net.run_until(90_000, |net| net.undelivered(HIDDEN, 2..=151) == 0);
+    assert_eq!(net.undelivered(HIDDEN, 2..=151), 0);
 }
 
 #[test]

@@ -6,11 +6,17 @@ use rhizome_mesh::{Finality, Height, Positions, Roster, Schedule};
 
 use crate::epochs::running;
 use crate::net::{Net, bytes, members, roster};
+use crate::pins::link;
 
 const NODES: usize = 5;
 
 fn wide() -> Roster {
     roster(members(NODES, 1), Schedule::Any)
+}
+
+/// With the entries that 0.5.0 made.
+fn narrow(wide: &Roster) -> Roster {
+    Roster::parse(&wide.clone().narrowed().to_toml()).expect("a sound roster")
 }
 
 fn load(net: &mut Net, node: usize, roster: &Roster) {
@@ -34,7 +40,7 @@ fn spread(net: &mut Net, height: u64) -> usize {
 fn further_generators_are_used_only_once_all_have_loaded_them() {
     let hosts = wide().with_positions(Positions::Given).with_finality(Finality::Host);
     for wide in [wide(), hosts] {
-        let mut net = running(NODES, wide.clone().narrowed());
+        let mut net = running(NODES, narrow(&wide));
         net.vouch(0, 0);
         for node in 0..NODES - 1 {
             load(&mut net, node, &wide);
@@ -49,9 +55,20 @@ fn further_generators_are_used_only_once_all_have_loaded_them() {
 
 #[test]
 fn a_producer_that_starts_with_further_generators_waits_for_the_reports() {
-    let mut net = running(NODES, wide().narrowed());
+    let mut net = running(NODES, narrow(&wide()));
     net.stop(0);
     net.nodes[0].config.roster = Arc::new(wide());
     net.start(0);
     assert_eq!(spread(&mut net, 1), wide().width());
+}
+
+/// Such a follower has come from 0.5.0 after the members, and reports to nobody.
+#[test]
+fn a_node_that_reads_its_file_as_0_5_0_did_takes_wide_blocks_too() {
+    let mut net = Net::new(NODES + 1, wide());
+    net.nodes[NODES].config.roster = Arc::new(wide().narrowed());
+    link(&mut net, NODES, 1);
+    net.start_all();
+    assert!(spread(&mut net, 1) > wide().width());
+    assert!(net.run_until(5000, |net| net.undelivered(NODES, [1]) == 0));
 }

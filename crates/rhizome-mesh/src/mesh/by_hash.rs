@@ -226,7 +226,7 @@ impl<B: Backend> Mesh<B> {
         sought.extend(self.poll_contenders(now, &stuck));
         sought.extend(self.table.poll_unstored_rivals(now));
         for name in sought {
-            self.searches.begin_unasked(now, name, self.multicast.transfers());
+            self.searches.begin_unasked(now, self.sought_as(name), self.multicast.transfers());
         }
         for (member, request) in self.inquiries.poll_round(now, &self.polls) {
             self.multicast.ask(now, member, &Frame::NamesRequest(request));
@@ -245,8 +245,14 @@ impl<B: Backend> Mesh<B> {
             && self.inventories.is_on_offer(height)
             && now - entry.listed_at >= ASK_AGAIN_AFTER
             && !is_coming;
-        let has_twin = self.gate.ignored_at(height).any(|hash| hash == entry.header.hash());
-        is_screened.then(|| if has_twin { entry.header.exact_name() } else { entry.header.name() })
+        is_screened.then(|| entry.header.name())
+    }
+
+    /// The name by which to seek a block. Holders would offer the listed one under its twin, if the judge has refused such.
+    fn sought_as(&self, name: BlockName) -> BlockName {
+        let has_twin = || self.gate.ignored_at(name.height).any(|hash| hash == name.hash);
+        let listed = self.header(name.height).filter(|header| header.name() == name);
+        listed.filter(|_| has_twin()).map_or(name, SignedHeader::exact_name)
     }
 
     fn send_canvasses(&mut self, now: Time) {

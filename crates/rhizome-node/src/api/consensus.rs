@@ -18,6 +18,7 @@ use super::connections::Connection;
 use super::error::Refusal;
 use super::upload::Upload;
 use super::{Context, Ctx, Parameter};
+use crate::node::Caller;
 use crate::{Admission, BlockHash, BlockName, PublicKey};
 
 /// Room for the keys of 30,000 coming producers.
@@ -100,6 +101,7 @@ pub async fn cancel(
 pub async fn questions(
     State(context): Ctx,
     Extension(connection): Extension<Arc<Connection>>,
+    Extension(caller): Extension<Caller>,
 ) -> Result<impl IntoResponse, Refusal> {
     let questions = context.node.questions().ok_or_else(|| {
         let message = "this node asks about no header; set `client_judges = true`";
@@ -108,6 +110,8 @@ pub async fn questions(
     let events = stream::unfold(questions, async |mut questions| {
         Some((Event::default().event("header").json_data(questions.next().await?), questions))
     });
+    // The node takes no block without its judge.
+    connection.set_favoured(caller == Caller::Host);
     connection.begin_stream()?;
     // Some proxies and clients pass nothing on until the body has begun.
     let opening = stream::iter([Ok(Event::default().comment("headers"))]);

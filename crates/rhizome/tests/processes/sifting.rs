@@ -1,10 +1,11 @@
 //! No member's entry has a sifted roster refused.
 
-use rhizome_node::{Identity, Member, Roster, Schedule, SignerKey};
+use rhizome_node::{Identity, Member, Positions, Roster, Schedule, SignerKey};
 use serde_json::{Value, json};
 
+use crate::archive::await_pruned;
 use crate::membership::{laid_out, roster, start_with};
-use crate::network::{Network, Node};
+use crate::network::{Network, Node, block};
 
 /// Member 0 has signed blocks 1 to 3, and member 2 has yet to start.
 fn with_blocks() -> (Network, Vec<Member>) {
@@ -78,4 +79,26 @@ fn a_member_that_is_made_a_producer_without_generators_stays_a_relay() {
     let path = format!("/v1/roster?sift=true&seed={}", "ab".repeat(32));
     let taken = network.nodes[0].request("PUT", &path, &[], text.as_bytes()).json();
     assert_eq!((&taken["members"], &taken["sifted"][0]["is_member"]), (&json!(3), &json!(true)));
+}
+
+/// Only nodes that have kept their disks would know of such blocks.
+#[test]
+fn blocks_that_are_pruned_do_not_count_without_the_hosts_height() {
+    let (mut network, members) = laid_out(3, |layout| {
+        (layout.nodes[1].producer, layout.nodes[2].stake) = (true, 0);
+        for settings in layout.nodes.iter_mut().map(|node| &mut node.settings) {
+            (settings.retain_blocks, settings.retain_seconds) = (Some(2), Some(0));
+        }
+    });
+    let first = roster(Schedule::Any, &members, &[0, 1, 2]).with_positions(Positions::Trusted);
+    network.nodes[..2].iter_mut().for_each(|node| start_with(node, &first));
+    network.nodes[..2].iter().for_each(Node::await_ready);
+    network.spread([1]);
+    let node = &network.nodes[1];
+    (2..=6).for_each(|height| assert_eq!(node.publish(height, &block(height)).status, 201));
+    await_pruned(&network.nodes[1..2], 1);
+    assert_eq!(
+        sift(node, &members, with_signer(&members[0], 1), "&dry_run=true")["sifted"],
+        json!([])
+    );
 }

@@ -1,14 +1,15 @@
 //! A read without the token changes nothing.
 
-use std::io::{Read, Write};
+use std::io::{BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::thread::sleep;
 use std::time::Duration;
 
 use rhizome_node::{BlockHash, Schedule};
-use rustix::process::Signal;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde_json::json;
 
+use crate::api::next_line;
 use crate::network::{Network, Node, block, eventually, noise, rhizome};
 
 fn delivered(node: &Node) -> u64 {
@@ -106,4 +107,24 @@ fn a_search_whose_caller_may_have_left_delivers_nothing() {
         answer.ends_with(&refused).then_some(())
     });
     assert_eq!(delivered(leader), 0);
+}
+
+#[test]
+fn a_judge_has_a_seat_when_all_others_are_taken_and_the_api_is_open() {
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let network = Network::laid_out(1, |layout| {
+        let settings = &mut layout.nodes[0].settings;
+        (settings.api_open, settings.client_judges) = (true, true);
+    });
+    let network = network.start();
+    let follow = |path: &str| {
+        let mut stream = TcpStream::connect(network.nodes[0].files.api).unwrap();
+        write!(stream, "GET {path} HTTP/1.1\r\nhost: localhost\r\n\r\n").unwrap();
+        let mut stream = BufReader::new(stream);
+        (next_line(&mut stream, "HTTP"), stream)
+    };
+    let watchers = Vec::from_iter((0..520).map(|_| follow("/v1/deliveries")));
+    assert!(watchers[519].0.contains("503"));
+    assert_eq!(follow("/v1/headers").0, "HTTP/1.1 200 OK");
 }

@@ -67,10 +67,9 @@ fn listing(members: &[Member], schedule: Schedule, lists: [&[usize]; 2]) -> Rost
 fn producers_that_may_sign_one_height_need_the_same_witnesses() {
     let (network, members) = two_producers();
     let check = |schedule, lists| check(&network.nodes[0], &listing(&members, schedule, lists));
-    for other in [&[4, 5][..], &[]] {
-        assert_refused(&mut check(Schedule::Any, [&[3, 4], other]), "the same `witnesses`");
-        text(&mut check(Schedule::Turns { length: 1 }, [&[3, 4], other]));
-    }
+    assert_refused(&mut check(Schedule::Any, [&[3, 4], &[4, 5]]), "the same `witnesses`");
+    text(&mut check(Schedule::Turns { length: 1 }, [&[3, 4], &[4, 5]]));
+    text(&mut check(Schedule::Any, [&[2], &[]]));
     text(&mut check(Schedule::Any, [&[3, 4], &[3, 4]]));
     text(&mut check(Schedule::Any, [&[1, 2, 3, 4], &[0, 2, 3, 4]]));
 }
