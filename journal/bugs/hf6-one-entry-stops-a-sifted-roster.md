@@ -6,10 +6,10 @@
 
 **Cause.** Sifting judged an entry alone, and the check of disowning then failed the whole roster.
 
-**Fix.** A member keeps its last `generators` and `signers` if the new ones would disown a block that it may have signed. `signed_up_to` gives that height alike for all nodes. Without it a node goes by the member's highest block in its log, pruned or not.
+**Fix.** A member keeps its last `generators` and `signers` if the new ones would disown a block that it may have signed. `signed_up_to` gives that height alike for all nodes. Without it a node goes by the blocks that it holds, so it sifts just where 0.6.0 refuses.
 
 A default of "every height" would be the same at all nodes. It was not taken, because an honest change of signers would then be dropped by this release and taken by 0.6.0, which refuses the option.
 
 **Test.** `sifting.rs` in `crates/rhizome/tests/processes/`. The tester's script passes.
 
-**Cost.** Without `signed_up_to`, a node that has never had the member's block sifts otherwise. Dropping old lines of `signers` takes `disown=true`.
+**Cost.** Without `signed_up_to`, nodes that hold different blocks of the member can differ in its entry. With it, dropping old lines of `signers` takes `disown=true`.

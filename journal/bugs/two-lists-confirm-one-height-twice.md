@@ -6,7 +6,7 @@
 
 **Cause.** Their quorums shared only the public member, which has no office to lose and vouches at once.
 
-**Fix.** Producers that may sign one height must list the same witnesses. To hold the public member's receipts back until it has caught up would not do: it may have stored the second block meanwhile.
+**Fix.** Producers that may sign one height, and list hidden members, must list the same. To hold the public member's receipts back until it has caught up would not do: it may have stored the second block meanwhile.
 
 **Test.** `producers_that_may_sign_one_height_need_the_same_witnesses` in `crates/rhizome/tests/processes/without_epochs.rs`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** 0.5.0 cut the generators of a roster that it saved or served. 0.6.0 keeps more of them from the same text, and a producer used all that it had.
 
-**Fix.** A directory that comes from 0.5.0 or earlier goes on reading the unchanged roster file as that release did. The file `roster.narrow` notes this, until any other roster comes into force. And [a producer's width follows the others' rosters](up10-wider-generators-stall-the-first-producer.md), so a node with a new disk, which reads the file in full, halts nothing.
+**Fix.** A directory that comes from 0.5.0 or earlier goes on reading the unchanged roster file as that release did. The file `roster.narrow` notes which file that is. The further generators still check other producers' blocks. And [a producer's width follows the others' rosters](up10-wider-generators-stall-the-first-producer.md), so a node with a new disk, which reads the file in full, halts nothing.
 
 Two other ways were rejected. A digest over only the needed generators would change the digest of every roster of 0.6.0. Filling a saved roster in from the file would split nodes whose files differ.
 
