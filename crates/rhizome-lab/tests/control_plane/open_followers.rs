@@ -68,19 +68,19 @@ fn a_cancelled_block_keeps_no_open_follower_unready() {
 #[test]
 fn a_new_open_follower_enters_a_later_producers_term() {
     let mut entries = members(6, 2);
-    (entries[0].last_height, entries[1].first_height) = (Some(20), Some(21));
-    let mut net = Net::new(7, roster(entries, TURNS).with_positions(Positions::Trusted));
+    (entries[0].last_height, entries[1].first_height) = (Some(200), Some(201));
+    let mut net = Net::new(7, roster(entries, TURNS));
     net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 16);
     follow_openly(&mut net, 6, &[2, 3]);
     (0..6).for_each(|node| net.start(node));
     net.run(15_000);
-    for height in 1..=150 {
+    for height in 1..=350 {
         net.produce(height);
-        net.run(if height == 20 { 10_000 } else { 100 });
+        net.run(if height == 200 { 10_000 } else { 50 });
     }
     net.start(6);
     assert!(net.run_until(40_000, |net| net.is_ready(6)));
-    assert_eq!((net.undelivered(6, 140..=150), net.request(6, 151)), (0, "404"));
+    assert_eq!((net.undelivered(6, 340..=350), net.request(6, 351)), (0, "404"));
 }
 
 #[test]

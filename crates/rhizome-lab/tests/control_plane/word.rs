@@ -442,19 +442,19 @@ fn lost_disks_of_under_a_third_of_the_listed_witnesses_deny_no_block() {
 fn a_hidden_successor_finds_its_term_after_a_lost_disk() {
     let mut entries = members(5, 2);
     entries.iter_mut().for_each(hide);
-    (entries[0].last_height, entries[1].first_height) = (Some(50), Some(51));
-    let mut net = Net::new(5, roster(entries, TURNS).with_positions(Positions::Trusted));
+    (entries[0].last_height, entries[1].first_height) = (Some(200), Some(201));
+    let mut net = Net::new(5, roster(entries, TURNS));
     net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 16);
     (0..2).for_each(|one| (one + 1..5).for_each(|other| link(&mut net, one, other)));
     net.start_all();
-    for height in 1..=120 {
+    for height in 1..=350 {
         net.produce(height);
-        net.run(if height == 50 { 5000 } else { 200 });
+        net.run(if height == 200 { 5000 } else { 50 });
     }
     lose_disks(&mut net, &[1]);
     net.run(10_000);
     assert!(net.run_until(30_000, |net| (0..5).all(|node| net.is_ready(node))));
-    net.produce(121);
+    net.produce(351);
     net.run(200);
-    assert!(net.confirm(1, 121).is_safe());
+    assert!(net.confirm(1, 351).is_safe());
 }
