@@ -10,4 +10,7 @@
 
 **Test.** `the_small_side_of_a_hidden_ring_of_producers_is_not_ready` and `a_member_of_a_hidden_ring_goes_by_most_members` in `crates/rhizome-lab/tests/control_plane/word.rs`.
 
-**Cost.** A new frame every 150 ms on each link between such members, with 10 bytes for each member. Pins of 0.6.0 pass nothing on, so a node that pins under half of the members is unready until enough of them are upgraded. A pin is trusted for what it says of others.
+**Cost.** A new frame every 150 ms on each link between such members, with 10 bytes for each member. A pin is trusted for what it says of others.
+
+**What the first fix broke.** Pins of 0.6.0 pass nothing on, so the first node of a ring to be upgraded never got ready. An outside tester found that on real processes.
+A linked member that is heard for about 2 s and sends no contacts now stands for all, so a side with such a node answers as 0.6.0 does. The test is `a_hidden_ring_stays_ready_while_some_members_pass_on_no_contacts`.

@@ -8,6 +8,7 @@
 
 **Fix.** A producer of a later term polls for itself if it pins every member, as each of several producers must there.
 
-**Test.** `a_hidden_successor_finds_its_term_after_a_lost_disk` in `crates/rhizome-lab/tests/control_plane/word.rs`.
+**Test.** `a_hidden_successor_polls_for_itself_before_its_term_and_after_a_lost_disk` in `crates/rhizome-lab/tests/control_plane/word.rs`. Without the fix it fails before the term.
+The hang itself did not show in the lab, for a reason that was not found. On real processes the tester's script hangs with only this fix switched off, and passes with it (one run each).
 
 **Cost.** A standby in such a network polls all members before its term too.

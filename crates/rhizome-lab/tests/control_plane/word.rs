@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use rhizome_mesh::wire::Frame;
 use rhizome_mesh::{Finality, Height, Member, MemberAddress, NoBlock, Origin, Positions, Roster};
 
 use crate::net::{Net, TURNS, address, members, roster};
@@ -349,7 +350,27 @@ fn the_small_side_of_a_hidden_ring_of_producers_is_not_ready() {
     produce(&mut net, 10..=14);
     net.run(5000);
     assert!(!net.run_until(20_000, |net| ready(net) != [2, 3, 4, 5, 6]), "{:?}", ready(&net));
+    // A pin that wakes is heard before its contacts are.
+    for ms in 2500..2505 {
+        net.nodes[1].is_paused = true;
+        net.run(ms);
+        net.nodes[1].is_paused = false;
+        assert!(!net.run_until(3000, |net| net.is_ready(0)));
+    }
     assert_recovers(&mut net, 0, 10..=14);
+}
+
+#[test]
+fn a_hidden_ring_stays_ready_while_some_members_pass_on_no_contacts() {
+    for upgraded in [1, 3] {
+        let mut net = layout(Kind::InRing, Finality::Host);
+        // These are the nodes around the producer.
+        let is_upgraded = |node: usize| (node + upgraded / 2) % (SUBJECT + 1) < upgraded;
+        for node in (0..=SUBJECT).filter(|&node| !is_upgraded(node)) {
+            net.nodes[node].filter = Some(Box::new(|frame| !matches!(frame, Frame::Contacts(_))));
+        }
+        assert!(!begun(net).run_until(10_000, |net| !net.is_ready(0)));
+    }
 }
 
 #[test]
@@ -439,7 +460,7 @@ fn lost_disks_of_under_a_third_of_the_listed_witnesses_deny_no_block() {
 }
 
 #[test]
-fn a_hidden_successor_finds_its_term_after_a_lost_disk() {
+fn a_hidden_successor_polls_for_itself_before_its_term_and_after_a_lost_disk() {
     let mut entries = members(5, 2);
     entries.iter_mut().for_each(hide);
     (entries[0].last_height, entries[1].first_height) = (Some(200), Some(201));
@@ -447,6 +468,11 @@ fn a_hidden_successor_finds_its_term_after_a_lost_disk() {
     net.nodes.iter_mut().for_each(|node| node.config.retain_blocks = 16);
     (0..2).for_each(|one| (one + 1..5).for_each(|other| link(&mut net, one, other)));
     net.start_all();
+    net.stop(0);
+    net.run(8000);
+    assert!(net.is_ready(1), "it goes by the first producer");
+    net.start(0);
+    net.run(10_000);
     for height in 1..=350 {
         net.produce(height);
         net.run(if height == 200 { 5000 } else { 50 });

@@ -133,8 +133,8 @@ impl<B: Backend> Mesh<B> {
 
     fn send_contacts(&mut self, now: Time) {
         let (roster, mut links) = (&self.config.roster, self.multicast.links());
-        let neighbours = links.neighbours.iter().map(|(_, neighbour)| neighbour.id);
-        let members = neighbours.filter(|&id| roster.standing(id) != Standing::Follower);
+        let neighbours = links.neighbours.iter().map(|(_, peer)| (peer.id, peer.link.last_heard));
+        let members = neighbours.filter(|&(id, _)| roster.standing(id) != Standing::Follower);
         for (peer, contacts) in self.polls.poll_contacts(now, &self.table, members) {
             links.send(peer, &Frame::Contacts(contacts));
         }

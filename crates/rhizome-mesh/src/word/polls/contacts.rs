@@ -3,6 +3,9 @@
 //! A node and its pins may be the small side of a partition. So each member tells its neighbours whose blocks it has, and as
 //! of when. A neighbour takes those *contacts* over once it has the sender's blocks, and passes them on.
 //!
+//! A neighbour of release 0.6.0 tells nothing. It then stands for all members, or no such network could be upgraded one
+//! node at a time.
+//!
 //! Invariant: a contact is dated by the receiver's own stamp, so no delay and no circle of pins makes it younger.
 
 use std::collections::BTreeMap;
@@ -18,6 +21,8 @@ use super::holdings::Holdings;
 
 /// A contact ages by up to this much at each member that passes it on.
 const TELL_EVERY: Duration = Duration::from_millis(150);
+/// A neighbour that has been heard in so many turns without contacts does not keep any. A pause or a cut adds no turns.
+const SILENT_TURNS: u8 = 12;
 
 #[derive(Clone, Copy)]
 struct Heard {
@@ -44,6 +49,8 @@ struct Neighbour {
 pub(super) struct Reach {
     heard: BTreeMap<PublicKey, Heard>,
     neighbours: BTreeMap<PeerId, Neighbour>,
+    /// When each linked member was last heard, and in how many turns it has been since its last contacts.
+    silences: BTreeMap<PeerId, (Time, u8)>,
     tell_at: Time,
 }
 
@@ -72,6 +79,7 @@ impl Reach {
         let echo = (contacts.stamp, now);
         let neighbour = self.neighbours.entry(from).or_insert(Neighbour { echo, told: Vec::new() });
         neighbour.echo = echo;
+        self.silences.remove(&from);
         if echoed > now || now - echoed >= STALE_AFTER {
             return;
         }
@@ -105,10 +113,21 @@ impl Reach {
             for (key, heard) in
                 neighbour.told.extract_if(.., is_covered).flat_map(|told| told.heard)
             {
-                let known = self.heard.entry(key).or_insert(heard);
-                if known.as_of < heard.as_of {
-                    *known = heard;
-                }
+                record(&mut self.heard, key, heard);
+            }
+        }
+    }
+
+    /// Lets a silent one of the `linked` members stand for all `members`. Each comes with when its link was last heard.
+    pub fn review_links(&mut self, linked: &[(PeerId, Time)], members: &WitnessSet) {
+        self.silences.retain(|peer, _| linked.iter().any(|(other, _)| other == peer));
+        for &(peer, as_of) in linked {
+            let (heard_at, turns) = self.silences.entry(peer).or_insert((as_of, 0));
+            *turns = turns.saturating_add((std::mem::replace(heard_at, as_of) < as_of).into());
+            if *turns >= SILENT_TURNS {
+                members
+                    .keys()
+                    .for_each(|key| record(&mut self.heard, key, Heard { as_of, is_empty: false }));
             }
         }
     }
@@ -142,6 +161,13 @@ impl Reach {
         let frame =
             |all: &[Contact]| Contacts { stamp, echo, held: held.to_vec(), all: all.to_vec() };
         all.chunks(Contacts::MAX_LEN).map(frame).collect()
+    }
+}
+
+fn record(all: &mut BTreeMap<PublicKey, Heard>, key: PublicKey, heard: Heard) {
+    let known = all.entry(key).or_insert(heard);
+    if known.as_of < heard.as_of {
+        *known = heard;
     }
 }
 

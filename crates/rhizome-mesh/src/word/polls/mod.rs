@@ -556,24 +556,27 @@ impl Polls {
         grapevine.poll_frames(neighbours)
     }
 
-    /// The [contacts] that are due for these neighbours, which are members.
+    /// The [contacts] that are due for these neighbours, which are members. Each comes with when it was last heard.
     pub fn poll_contacts(
         &mut self,
         now: Time,
         table: &Table,
-        neighbours: impl Iterator<Item = PeerId>,
+        neighbours: impl Iterator<Item = (PeerId, Time)>,
     ) -> Vec<(PeerId, Contacts)> {
-        if self.witnesses.panel.everybody.is_none() || !self.witnesses.reach.poll_turn(now) {
+        let Read { reach, panel, .. } = &mut self.witnesses;
+        let Some(everybody) = panel.everybody.as_ref().filter(|_| reach.poll_turn(now)) else {
             return Vec::new();
-        }
+        };
+        let neighbours = Vec::from_iter(neighbours);
+        reach.review_links(&neighbours, everybody);
         let (held, Read { reach, panel, .. }) =
             (self.newest_held(now, table).held, &self.witnesses);
         let me = (panel.me, self.asker.sample.is_empty);
-        let frames = |peer| {
+        let frames = |(peer, _)| {
             let frames = reach.frames((peer, self.stamp(now)), me, &held);
             frames.into_iter().map(move |frame| (peer, frame))
         };
-        neighbours.flat_map(frames).collect()
+        neighbours.into_iter().flat_map(frames).collect()
     }
 
     /// Takes in the contacts of a neighbour that is a member.
