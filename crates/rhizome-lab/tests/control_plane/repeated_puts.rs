@@ -108,3 +108,33 @@ fn a_disk_that_has_the_record_answers_200_while_the_quorum_is_away() {
     assert_eq!(format!("{:?}", net.confirm(0, 1).result()), "Ok(())");
     assert!(put(&mut net, 0, 2).is_err_and(|error| error.starts_with("Unconfirmed")));
 }
+
+#[test]
+fn a_block_that_needed_no_copies_gets_no_200_once_the_producer_needs_them_again() {
+    let mut net = running(6, staked(6, 2..6));
+    net.nodes[0].config.publish_copies = 0;
+    net.start(0);
+    assert!(net.run_until(30_000, |net| net.is_ready(0)));
+    cut_off(&mut net, [0]);
+    put(&mut net, 0, 1).unwrap();
+    net.run(1000);
+    assert!(net.nodes[0].disk.ledger.is_confirmed(name(&net, 0, 1)));
+    net.nodes[0].config.publish_copies = net.nodes[1].config.publish_copies;
+    net.start(0);
+    net.run(3000);
+    let answer = format!("{:?}", net.confirm(0, 1).result());
+    assert!(answer.starts_with("Err(Unconfirmed"), "{answer}");
+}
+
+/// Open: see `journal/bugs/cr9-confirmed-block-is-unconfirmed-again.md`.
+#[test]
+#[should_panic(expected = "the confirmed block is unconfirmed again")]
+fn a_confirmed_block_gets_200_while_the_quorum_is_away_also_after_a_restart() {
+    let mut net = running(6, staked(6, 2..6));
+    confirm_all(&mut net, [1]);
+    net.run(3000);
+    cut_off(&mut net, [4, 5]);
+    net.start(0);
+    net.run(3000);
+    assert!(net.confirm(0, 1).result().is_ok(), "the confirmed block is unconfirmed again");
+}

@@ -289,11 +289,11 @@ fn of_two_witnesses_one_confirms_only_a_height_that_neither_had_used_at_the_star
 
     net.start(0);
     net.run(3000);
-    let ended = net.confirm(0, 1);
-    assert_eq!((ended.copies, ended.needed), (1, 2));
-    assert!(ended.result().is_ok(), "the log has the first confirmation");
-    let unrecorded = rhizome_node::sans_io::Confirmation { was_confirmed: false, ..ended };
-    assert!(matches!(unrecorded.result(), Err(PublishError::Unconfirmed { copies: 1, needed: 2 })));
+    let answer = net.confirm(0, 1).result();
+    assert!(
+        matches!(answer, Err(PublishError::Unconfirmed { copies: 1, needed: 2 })),
+        "{answer:?}"
+    );
 }
 
 #[test]

@@ -51,6 +51,9 @@ use self::witnesses::{Witnesses, office_of};
 use crate::store::{Ledger, Start};
 use crate::{Asker, NotReady, PublishError};
 
+/// The blocks of the longest window and tail.
+const MAX_WITNESSED: usize = 4096 + 8192;
+
 /// What a witness answers from. No method may wait for the disk.
 pub trait Records {
     /// What is durable.
@@ -94,6 +97,8 @@ pub(crate) struct Confirmer {
     unconfirmed: Unconfirmed,
     ended: VecDeque<Confirmation>,
     confirmed: VecDeque<BlockName>,
+    /// See [`Confirmation::was_witnessed`].
+    witnessed: BTreeSet<BlockName>,
     askers: Askers,
     /// When this process was first cleared to sign each of its newest heights. No receipt for those blocks is older.
     cleared_at: BTreeMap<Height, Moment>,
@@ -122,6 +127,7 @@ impl Confirmer {
             unconfirmed,
             ended,
             confirmed,
+            witnessed: BTreeSet::new(),
             askers: Askers::new(drawn as u32),
             cleared_at,
             calms: Calms::default(),
@@ -513,7 +519,10 @@ impl Confirmer {
     /// Takes the waits that have ended to `unconfirmed`, and those that clients began to the host.
     fn end_waits<B: Backend>(&mut self, now: Time, mesh: &mut Mesh<B>) {
         let attended = Vec::from_iter(std::iter::from_fn(|| self.receipts.poll_confirmation()));
-        self.ended.extend(&attended);
+        self.ended.extend(attended.iter().map(|&ended| Confirmation {
+            was_witnessed: self.witnessed.contains(&ended.name()),
+            ..ended
+        }));
         let unattended = std::iter::from_fn(|| self.unattended.poll_confirmation());
         for ended in unattended.chain(attended) {
             self.confirmed.extend(ended.is_safe().then(|| ended.name()));
@@ -523,6 +532,10 @@ impl Confirmer {
             if ended.is_safe() {
                 if !self.witnesses.is_off {
                     mesh.handle_confirmed(ended.height);
+                    self.witnessed.insert(ended.name());
+                    if self.witnessed.len() > MAX_WITNESSED {
+                        self.witnessed.pop_first();
+                    }
                 }
                 self.unconfirmed.handle_confirmed(now, mesh, ended.height);
             } else if ended.is_ruled_out {
