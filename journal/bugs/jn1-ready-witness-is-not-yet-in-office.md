@@ -10,7 +10,7 @@
 
 - A quorum still forms, since neither taking office nor signing waits for a health check.
 - The condition ends for good once the node has met it, so a handover makes no running node unready.
-- A witness whose handover the others have abandoned has no office to wait for.
+- A witness whose handover the others have abandoned has no office to wait for. Neither has a `Transport`: once those watched epochs, CI found that one with stake never passed its health check.
 
 **What failed.** Our first version put the condition into the mesh's own readiness, so that `ready()` and 404s waited too. Four simulated tests showed what that does to clients.
 In two, a host at position 0 never saw its node ready, since the node had filled its room before it took office. A host that awaits `ready()` would have deadlocked. In a third, a client could no longer get its node ready by cancelling a block that did not come.

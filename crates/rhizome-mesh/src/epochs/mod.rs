@@ -271,10 +271,11 @@ impl Epochs {
         Err(NotReady::NotInOffice { blocks: self.owed().map_or(0, |owed| owed.count) })
     }
 
-    /// A witness whose handover the others have abandoned has no office to take.
+    /// A witness whose handover the others have abandoned has no office to take, and neither has a node without a disk.
     fn awaits_office(&self) -> bool {
         let Office { post, witnesses, predecessors } = self.office();
         self.is_active
+            && !self.is_watching()
             && witnesses.contains(&self.me)
             && predecessors.is_none()
             && !post.is_in_office()
