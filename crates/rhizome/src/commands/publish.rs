@@ -82,7 +82,10 @@ pub fn run(Args { file, height, leap, mut stream, client }: Args) -> anyhow::Res
         None => {
             let Past { published, status } = Past::of(&client)?;
             // A stream is held back for as long as it may be the node's last block once more.
-            let last = published.iter().max_by_key(|block| block.height);
+            // The list also has disowned blocks, such as that of a cured leap.
+            let standing =
+                published.iter().filter(|block| Some(block.height) <= status.newest_height);
+            let last = standing.max_by_key(|block| block.height);
             if let Some(last) = last.filter(|_| stream) {
                 let kept = await_block(&client, last.height)?;
                 let kept = kept.filter(|kept| BlockHash::of(kept) == last.hash);

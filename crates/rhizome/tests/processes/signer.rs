@@ -21,6 +21,7 @@ use crate::bad_input::assert_refused;
 use crate::commands::text;
 use crate::membership::{laid_out, reload, reload_disowning, roster, start_with};
 use crate::network::{Network, Node, block, edit, eventually, noise, rhizome};
+use crate::plain_answers::pipe;
 use crate::streaming::{Upload, assert_clean};
 
 struct Running(Child);
@@ -139,6 +140,15 @@ fn a_block_under_a_key_that_has_been_replaced_gets_a_final_answer() {
     reload_disowning(producer, &next);
     producer.publish(2, &block(2)).assert_error(410, "too_old");
     network.spread([3]);
+}
+
+#[test]
+fn a_stream_that_is_repeated_after_a_cured_leap_takes_one_height() {
+    let (mut network, members, home) = started(4, 1);
+    let _signer = home.start("signer", &["1", "2"]);
+    leap_and_cure(&mut network, &members);
+    let [first, second] = [(); 2].map(|()| pipe(&network.nodes[0], &block(99)));
+    assert_eq!(first, second);
 }
 
 #[test]
