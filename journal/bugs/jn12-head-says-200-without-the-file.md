@@ -6,8 +6,8 @@
 
 **Cause.** Since [the scrubbing was made cheap](../scrubbing.md), a `HEAD` answered from the log alone.
 
-**Fix.** A `HEAD` of a block that is not in memory reads the first byte beyond the block's bytes, where the trailer begins. If that fails, it takes the path of a `GET`, which gives the same error and starts the repair. Bytes that have gone bad in place are still found only by a `GET` or by the scrubbing, since a `HEAD` hashes nothing.
+**Fix.** A `HEAD` of a block that is not in memory reads and checks the trailer at the file's end. A first fix read only the trailer's first byte, and a second tester cut the file behind that. If that fails, it takes the path of a `GET`, which gives the same error and starts the repair. Bytes that have gone bad in place are still found only by a `GET` or by the scrubbing, since a `HEAD` hashes nothing.
 
 **Test.** `a_head_gets_the_answer_of_a_get_if_the_file_is_gone_or_cut` in `crates/rhizome/tests/processes/plain_answers.rs`.
 
-**Cost.** One open and a read of one byte for each `HEAD`, in the queue of that client's reads. It was not timed.
+**Cost.** A read of the trailer, about 3 % of the block, for each `HEAD`, in the queue of that client's reads. It was not timed.

@@ -7,7 +7,7 @@
 //! [another file](super::Store::repair). So a block that can be read whole is durable too.
 
 use std::collections::BTreeMap;
-use std::{io, slice};
+use std::io;
 
 use bytes::Bytes;
 use rhizome_mesh::BlockName;
@@ -93,14 +93,10 @@ impl Store {
         Ok(stored.iter().filter(has_vanished).map(Header::name).collect())
     }
 
-    /// Whether the file of a delivered block can be opened, and reaches beyond the block's bytes. This reads one byte.
+    /// Whether the file of a delivered block is there up to its end. This reads only its trailer.
     pub fn has_file(&self, height: u64) -> bool {
-        let Some(size) = self.ledger().delivered(height).map(|header| header.size) else {
-            return false;
-        };
-        let beyond = size..size + 1;
-        let read = self.disk.read_parts(&blocks::file_name(height), slice::from_ref(&beyond));
-        read.is_ok_and(|byte| !byte.is_empty())
+        let Some(header) = self.ledger().delivered(height).cloned() else { return false };
+        blocks::read_trailer(&*self.disk, &blocks::file_name(height), &header).is_ok()
     }
 
     /// Drops a block's file from the system's cache, which would hide damage from a check, and which the check would fill.

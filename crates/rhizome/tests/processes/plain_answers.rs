@@ -5,7 +5,7 @@ use std::io::Write;
 use std::process::Stdio;
 
 use crate::commands::{client, text};
-use crate::network::{Network, Node, block, eventually, noise};
+use crate::network::{Network, Node, block, edit, eventually, noise};
 
 #[test]
 fn a_head_gets_the_answer_of_a_get_if_the_file_is_gone_or_cut() {
@@ -25,7 +25,7 @@ fn a_head_gets_the_answer_of_a_get_if_the_file_is_gone_or_cut() {
     assert_eq!(heads(), [200, 200, 206]);
 
     fs::remove_file(node.path("blocks/1")).unwrap();
-    File::options().write(true).open(node.path("blocks/2")).unwrap().set_len(1000).unwrap();
+    edit(&node.path("blocks/2"), |file| file.truncate(file.len() - 1));
     fs::remove_file(node.path("blocks/3")).unwrap();
     assert_eq!(heads(), [503; 3]);
     assert_eq!([1, 2, 3].map(|height| node.block(height).status), [503; 3]);
@@ -45,7 +45,7 @@ fn a_misspelt_option_is_refused_and_changes_nothing() {
 }
 
 /// The height that `publish --stream` takes for bytes from a pipe.
-fn pipe(node: &Node, bytes: &[u8]) -> u64 {
+pub fn pipe(node: &Node, bytes: &[u8]) -> u64 {
     let mut command = client(node, &["publish", "-", "--stream"]);
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     child.stdin.take().unwrap().write_all(bytes).unwrap();
