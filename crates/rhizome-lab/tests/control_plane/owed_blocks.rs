@@ -244,3 +244,22 @@ fn the_leaders_of_400_blocks_with_256_rounds_each_are_all_kept() {
     }
     assert_eq!(net.mesh(3).leader(Height(2)), Some(keys[1]));
 }
+
+/// The window alone takes node 4's line well over a minute, and the tail comes of age meanwhile.
+#[test]
+fn neighbours_keep_the_tail_for_a_slow_node_that_is_still_fetching_its_window() {
+    let mut net = Net::new(5, roster(members(5, 1), TURNS)).keeping_young_blocks();
+    net.nodes[4].config.downlink_mbit = Some(1);
+    net.start_all();
+    chain(&mut net, 1..=10, 50, &[]);
+    net.stop(4);
+    net.run(10_000);
+    for height in 11..=230 {
+        assert_eq!(net.publish(0, height, bytes(height, 100_000, 0)), Ok(()));
+        net.run(50);
+    }
+    net.run(90_000);
+    net.start(4);
+    net.run_until(400_000, |net| net.nodes[4].disk.delivered.len() == 230);
+    assert_eq!(net.undelivered(4, 1..=230), 0);
+}

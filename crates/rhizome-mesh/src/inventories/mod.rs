@@ -369,6 +369,18 @@ impl Inventories {
         self.backlists.slots().filter(fetches).collect()
     }
 
+    /// How many blocks of a span these neighbours and followers hold, together.
+    pub fn count_held(&self, slots: SlotSet, span: Span) -> usize {
+        let held = |slot| match self.latest(slot) {
+            Some(_) => self.listed(slot, span.clone()).filter(|&(_, is_held)| is_held).count(),
+            None => within(self.backlists.heights(slot), &span)
+                .iter()
+                .filter(|(_, is_held)| *is_held)
+                .count(),
+        };
+        slots.iter().map(held).sum()
+    }
+
     /// The neighbours that hold a block at any of these heights, or have yet to send the page that would say so.
     pub fn possible_holders(&self, heights: Span) -> SlotSet {
         let may_hold = |&slot: &Slot| {

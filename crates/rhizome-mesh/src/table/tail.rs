@@ -243,6 +243,7 @@ impl Table {
         for entry in self.entries.values().rev().take_while(|entry| entry.height() > ceiling) {
             pass(entry, &mut all, &mut stored);
         }
+        let newest = self.newest().unwrap_or_default();
         let mut youth = std::mem::take(&mut self.tail.youth);
         let (mut passed, mut oldest, mut limited) = (self.floor, None, None);
         for (&(height, _), entry) in self.entries.range(keys(Height::ZERO..=window.min(ceiling))) {
@@ -265,7 +266,7 @@ impl Table {
                 let is_young = youth.is_young(now, entry, inventories)
                     || entry.is_stored() && height >= self.tail.sure_window.0;
                 let fits = if entry.is_stored() { limit.is_none() } else { may_stay_open };
-                if fits && (is_young || youth.awaits(now, entry, inventories)) {
+                if fits && (is_young || youth.awaits(now, (entry, newest), inventories)) {
                     oldest = Some(height);
                     break;
                 }

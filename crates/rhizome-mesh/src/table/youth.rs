@@ -5,12 +5,14 @@
 //!   make it stay longer.
 //! - A missed block is young for as long from its listing, unless no neighbour has it any more.
 //! - An older block stays while it is on its way to this node or to a neighbour. One that does not arrive within
-//!   [`PATIENCE`] ends the waits for that neighbour, so a stuck node cannot stop others from pruning.
+//!   [`PATIENCE`] ends the waits for that neighbour, so a stuck node cannot stop others from pruning. A neighbour that
+//!   meanwhile gains other blocks which it had missed is not stuck: it fetches its window first.
 
 use std::time::Duration;
 
 use rhizome_link::Time;
 use rhizome_multicast::slot::{Slot, SlotSet, Slots};
+use rhizome_multicast::time::LIVE_FOR;
 use rhizome_wire::names::Height;
 use rhizome_wire::spans::Span;
 
@@ -27,8 +29,18 @@ pub(super) struct Youth {
     keep_for: Duration,
     /// The lowest old block that is on its way, and since when the floor has waited for it.
     awaited: Option<(Height, Time)>,
+    progress: Progress,
     /// Until when the floor does not wait for a neighbour. Each block that is pruned without it renews that.
     stuck_until: Slots<Time>,
+}
+
+/// How far the neighbours that lack the awaited block have come with the blocks that existed when that wait began.
+#[derive(Default)]
+struct Progress {
+    wait: Option<(Height, Time)>,
+    newest: Height,
+    /// How many they held once none of those was live any more.
+    held: Option<usize>,
 }
 
 impl Youth {
@@ -64,10 +76,17 @@ impl Youth {
     }
 
     /// Whether the floor waits for a listed block that is not young. The caller goes from the lowest block up.
-    pub fn awaits(&mut self, now: Time, entry: &Entry, inventories: &Inventories) -> bool {
+    pub fn awaits(
+        &mut self,
+        now: Time,
+        (entry, newest): (&Entry, Height),
+        inventories: &Inventories,
+    ) -> bool {
         let height = entry.height();
         if entry.is_held() {
-            self.waits_for(now, height, inventories.fetchers(height))
+            let fetchers = inventories.fetchers(height);
+            self.renew_wait(now, (height, newest), |span| inventories.count_held(fetchers, span));
+            self.waits_for(now, height, fetchers)
         } else {
             entry.is_lacking()
                 && !entry.is_spoilt()
@@ -81,6 +100,29 @@ impl Youth {
         // Most neighbours cannot all be at fault, so catching up from them has no deadline.
         inventories.do_most_offer(last)
             || self.waits_for(now, last, inventories.possible_holders(heights))
+    }
+
+    /// Begins the wait for a height anew when it would end, if its fetchers `hold` more than they did.
+    fn renew_wait(
+        &mut self,
+        now: Time,
+        (height, newest): (Height, Height),
+        hold: impl Fn(Span) -> usize,
+    ) {
+        let Some((_, since)) = self.awaited.filter(|&(awaited, _)| awaited == height) else {
+            return;
+        };
+        if self.progress.wait != self.awaited {
+            self.progress = Progress { wait: self.awaited, newest, held: None };
+        }
+        let count = || hold(height..=self.progress.newest);
+        match self.progress.held {
+            None if now - since >= LIVE_FOR => self.progress.held = Some(count()),
+            Some(held) if now - since >= PATIENCE && count() > held => {
+                self.awaited = Some((height, now))
+            }
+            _ => {}
+        }
     }
 
     fn waits_for(&mut self, now: Time, height: Height, neighbours: SlotSet) -> bool {
