@@ -27,7 +27,7 @@ All were judged by reading, and only the chosen ones were built. The testers' sc
 |---|---|---|
 | Whom a transport goes by | It watches the epochs in memory. | Only witnesses that say that the transport's wish is in office. It would be unready through each handover, and whenever its roster is behind. |
 | How a lost disk is known after a restart | A file says that it is unproven. | A file that says that it is proven: every disk of 0.6.0 would count as lost. No file, and only a full window as proof: a short chain could not restart with a member down. |
-| When that ends without the old holders | After a whole window | Never. A majority that goes on would need a person. |
+| When that ends without the old holders | After the chain's first block, or a whole window | Never. A majority that goes on would need a person. |
 | How it tells askers | It lists nothing. | A flag. 0.6.0 would ignore it in an answer, and take an attestation with it for a forgery. |
 | Pins with no position | They give word, but never a founding one. | No word at all. Validators behind sentries without a host would never be ready. |
 | Hidden members that pin few ([HF5](bugs/hf5-small-side-of-hidden-members-is-ready.md)) | Contacts, which count once the blocks have come | Most of all members by direct polls alone: a ring would never be ready. Contacts without blocks: the small side would be ready right after a heal. Polls relayed to all: *n*² floods in each round. |

@@ -10,4 +10,7 @@
 
 **Test.** `one_block_makes_no_island_of_lost_disks_ready_even_after_a_restart` in `crates/rhizome-lab/tests/control_plane/word.rs`. `an_island_of_lost_disks_is_ready_once_it_has_a_whole_window` shows that the wait ends by itself.
 
-**Cost.** A chain that begins with under two thirds up, or with a member down and no position of `first_height`, is ready after 64 blocks in place of one. The mark is written at the start, but the first block does not wait for it.
+**What the first fix broke.** On a chain of under 64 blocks, newcomers or a replaced disk could leave the proven members without a majority while one was down, and nobody was ready. An outside tester found that on real processes.
+The chain's first block now proves a disk too, and the proven members need only meet every quorum. The test is `newcomers_keep_a_young_chain_ready_while_a_member_is_down`.
+
+**Cost.** If a chain's first height has no block, a member is down, and under a third of the sample is proven, "ready" comes after 64 blocks in place of one. The mark is written at the start, but the first block does not wait for it.

@@ -10,4 +10,4 @@
 
 **Test.** `a_follower_that_knows_of_blocks_takes_no_word_of_pins_that_may_be_founding` in `crates/rhizome-lab/tests/control_plane/word.rs`.
 
-**Cost.** Behind sentries that have no host, a new chain is ready only once the whole sample answers, or has 64 blocks.
+**Cost.** Behind sentries that have no host, a new chain is ready only once the whole sample answers, or its first block has come.

@@ -260,7 +260,7 @@ fn island_of_lost_disks(retain_blocks: usize, has_writable_key: bool) -> Net {
 
 fn go_on(net: &mut Net, heights: RangeInclusive<u64>) {
     net.vouch(0, heights.start() - 1);
-    net.tell(0..8, *heights.start());
+    net.tell(0..net.nodes.len(), *heights.start());
     net.run(12_000);
     extend(net, heights);
 }
@@ -294,6 +294,24 @@ fn an_island_of_lost_disks_is_ready_once_it_has_a_whole_window() {
     assert!(!net.run_until(6000, is_any_ready));
     extend(&mut net, 11..=11);
     assert!(net.run_until(20_000, |net| (0..5).all(|node| net.is_ready(node))));
+}
+
+#[test]
+fn newcomers_keep_a_young_chain_ready_while_a_member_is_down() {
+    // The newcomers get the chain's first block, or else the old members that are up meet every quorum.
+    for (count, first) in [(12, 1), (7, 2)] {
+        let mut net = Net::new(count, given(members(4, 1), Finality::Host));
+        (0..4).for_each(|node| net.start(node));
+        net.tell(0..4, 1);
+        go_on(&mut net, first..=5);
+        net.stop(3);
+        net.reload(&given(members(count, 1), Finality::Host));
+        (4..count).for_each(|node| net.start(node));
+        net.tell(0..count, 6);
+        net.run(10_000);
+        let are_ready = |net: &Net| (0..count).all(|node| node == 3 || net.is_ready(node));
+        assert!(net.run_until(20_000, are_ready), "of {count}");
+    }
 }
 
 #[test]

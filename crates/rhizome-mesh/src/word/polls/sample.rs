@@ -5,9 +5,11 @@
 //!
 //! No epoch shows whether the chain has begun. So members that are *empty* may be the founders of a network or an island
 //! of lost disks, and their votes count only if they cannot be such an island. A disk is empty until it has a block, and
-//! while it is *unproven*: it began with no block, and has neither caught up nor delivered a whole window since.
+//! while it is *unproven*: it began with no block, and has not caught up since, nor delivered the chain's first block or a
+//! whole window.
 
 use rhizome_overlay::{Finality, PublicKey, Votes, WitnessSet};
+use rhizome_wire::names::Height;
 
 use crate::config::READY_WINDOW;
 use crate::event::{Origin, Recovered};
@@ -44,7 +46,11 @@ impl Sample {
             let mut delivered = table.newest_first().filter(|entry| entry.is_delivered);
             delivered.nth(READY_WINDOW.min(table.retain()) - 1).is_some()
         };
-        self.is_unproven = self.is_unproven && !is_settled && !has_window();
+        let has_first = || {
+            let first = table.listed(Height(table.roster().first_height()));
+            first.is_some_and(|entry| entry.is_delivered)
+        };
+        self.is_unproven = self.is_unproven && !is_settled && !has_first() && !has_window();
         self.is_empty = self.is_unproven || !table.has_delivered();
     }
 
@@ -67,7 +73,7 @@ impl Sample {
     }
 
     /// Whether these voters, among which this node is with the key `me`, are no island of `empty` members: the others
-    /// are a majority, or nobody is missing. A quorum is enough for the word of a chain that may be new.
+    /// meet every quorum, or nobody is missing. A quorum is enough for the word of a chain that may be new.
     pub(super) fn is_no_island(
         &self,
         (set, me): (&WitnessSet, PublicKey),
@@ -76,7 +82,7 @@ impl Sample {
     ) -> bool {
         let votes = |key: &PublicKey| *key == me || votes(key);
         let is_empty = |key: &PublicKey| if *key == me { self.is_empty } else { empty(key) };
-        set.is_most(|key| votes(key) && !is_empty(key))
+        set.meets_every_quorum(|key| votes(key) && !is_empty(key))
             || strength == Strength::Founding && set.is_quorum(votes)
             || set.keys().all(|key| votes(&key))
     }
