@@ -56,3 +56,15 @@ fn a_switch_is_refused_while_its_readers_are_no_quorum_of_the_witnesses() {
     net.mesh(0).set_format(Format::Compact, Height(1), false).unwrap();
     assert_eq!(format_of_next(&mut net, 1), Format::Compact);
 }
+
+/// Open: see `journal/bugs/fallback-of-format-is-not-shown.md`.
+#[test]
+#[should_panic(expected = "it names a format that it does not write")]
+fn a_producer_names_the_format_that_it_writes() {
+    let mut net = with_one_absent(roster(staked([1, 1, 1, 1, 0]), Schedule::Any));
+    net.mesh(0).set_format(Format::Compact, Height(1), false).unwrap();
+    net.reload(&roster(staked([1; 5]), Schedule::Any));
+    net.run(5000);
+    let (named, written) = (net.mesh(0).format().at(Height(1)), format_of_next(&mut net, 1));
+    assert_eq!(named, written, "it names a format that it does not write");
+}
