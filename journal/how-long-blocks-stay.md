@@ -25,6 +25,7 @@ The alternatives were argued, not built, unless a row says otherwise.
 | From when does age count? | From the storing | From the listing, a block that came late was pruned as soon as it was announced. |
 | Who is fetching a block? | A neighbour that lists it or a lower one, and does not hold it | Listed heights alone miss the headers that have yet to come. The bit `is_filling` is set all the time on a sparse chain. |
 | For how long? | While the lowest such block changes once a minute. After that the neighbour has no say until it has lacked no expiring block for a minute | With no bound, a holder and a neighbour whose judge ignores a block wait for each other up to the limits. With a minute for each block, such a neighbour would slow the floor for good. |
+| And if its link fails meanwhile? | The old blocks stay for a minute | The first build asked only the present links, and a tester's cut of 4 s cost a real node 600 of 900 blocks. |
 | When is a missed height given up early? | If most neighbours have pruned it, none offers it, and 5 s have passed | The first neighbours to link may be transports. So the bits `is_filling` stay, which 0.6.0 needs anyway. |
 | How much of a disk? | All but 256 MiB | Half of the manual's 2 GiB is less than the tail's bytes. |
 | And if something else fills it? | The allowance is the highest of the last minute | Pruning at each `ENOSPC` feeds the other program until no young block is left. The node's own growth needs no quick answer, since it does not change the sum of free and taken. |

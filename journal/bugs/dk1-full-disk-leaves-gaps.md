@@ -6,7 +6,7 @@
 
 **Cause.** The tail had half of the free and the taken space, worked out anew after each write, so each failure halved it. Blocks that the node lacked counted as taken, and their heights were closed although that freed nothing.
 
-**Fix.** Only stored blocks count against the disk. Their allowance falls only for a shortage that has lasted a minute, and a height that has no file is not closed for space while no more than a window is stored above it. See [the decision](../how-long-blocks-stay.md).
+**Fix.** Only stored blocks count against the disk. Their allowance falls only for a shortage that has lasted a minute, and a height that has no file is closed for space only if that lets blocks between it and the window go. The first fix spared it while no more than a window was stored above it, and the audit's `small_disk` showed that a disk which is smaller than a window then never recovers. See [the decision](../how-long-blocks-stay.md).
 
 **Test.** `a_shortage_of_disk_prunes_young_blocks_only_once_it_has_lasted_a_minute` and `a_full_disk_closes_no_height_whose_block_is_on_offer` in `crates/rhizome-lab/tests/control_plane/keeping.rs`, and the units of `table/space.rs`.
 

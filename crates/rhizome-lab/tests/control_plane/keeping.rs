@@ -65,8 +65,8 @@ fn a_missed_block_comes_although_most_neighbours_keep_no_young_ones() {
     assert_eq!((net.undelivered(5, 1..=300), net.nodes[5].disk.floor), (0, 0));
 }
 
-#[test]
-fn old_blocks_stay_while_a_neighbour_is_fetching_them() {
+/// Node 3 has missed 140 blocks, and is still fetching them when they are no longer young.
+fn with_a_slow_fetcher() -> Net {
     let mut net = started(&[20; 4]);
     chain(&mut net, 1..=10, 100, &[]);
     net.stop(3);
@@ -78,6 +78,22 @@ fn old_blocks_stay_while_a_neighbour_is_fetching_them() {
     net.start(3);
     net.run(21_000);
     assert!(net.undelivered(3, 1..=150) > 30, "the line is too fast for this story");
+    net
+}
+
+#[test]
+fn old_blocks_stay_for_a_neighbour_that_restarts_while_it_is_fetching_them() {
+    let mut net = with_a_slow_fetcher();
+    net.stop(3);
+    net.run(8000);
+    net.start(3);
+    net.run_until(100_000, |net| net.undelivered(3, 1..=150) == 0);
+    assert_eq!((net.undelivered(3, 1..=150), &net.nodes[3].disk.gaps), (0, &vec![]));
+}
+
+#[test]
+fn old_blocks_stay_while_a_neighbour_is_fetching_them() {
+    let mut net = with_a_slow_fetcher();
     net.run_until(300_000, |net| net.undelivered(3, 1..=150) == 0);
     assert_eq!((net.undelivered(3, 1..=150), &net.nodes[3].disk.gaps), (0, &vec![]));
     net.run(10_000);
@@ -158,6 +174,22 @@ fn a_full_disk_closes_no_height_whose_block_is_on_offer() {
     net.nodes[3].filter = None;
     net.run(30_000);
     assert_eq!((net.undelivered(3, 1..=60), &net.nodes[3].disk.gaps), (0, &vec![]));
+}
+
+#[test]
+fn but_it_does_once_blocks_above_that_height_have_left_the_window_and_do_not_fit() {
+    let mut net = started(&[120; 4]);
+    net.stop(3);
+    chain(&mut net, 1..=20, 100, &[]);
+    // The node asks for no header, and so stores only the live ones.
+    net.nodes[3].filter = Some(Box::new(|frame| !matches!(frame, Frame::HeaderRequest(_))));
+    net.start(3);
+    net.mesh(3).set_free_disk(0);
+    net.run(5000);
+    chain(&mut net, 21..=60, 100, &[]);
+    net.run(5000);
+    let kept = net.nodes[3].disk.blocks.len();
+    assert!(net.undelivered(3, 21..=60) == 0 && kept <= RETAIN, "{kept} blocks are kept");
 }
 
 #[test]

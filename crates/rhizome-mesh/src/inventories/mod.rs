@@ -354,6 +354,14 @@ impl Inventories {
         in_a_row.count() * 2 > self.heard.len()
     }
 
+    /// Whether a neighbour or a follower has yet to get the first block of a span, or one that it lists there.
+    pub fn is_fetching(&self, slot: Slot, span: Span) -> bool {
+        let recent = self.latest(slot).map_or(&[][..], |inventory| &inventory.heights);
+        let lists = [recent, self.backlists.heights(slot)];
+        self.fetchers(*span.start()).contains(slot)
+            || lists.iter().flat_map(|list| within(list, &span)).any(|&(_, is_held)| !is_held)
+    }
+
     /// The neighbours and followers that have yet to get a block: they list it, or a lower one, and do not hold it.
     pub fn fetchers(&self, height: Height) -> SlotSet {
         let fetches = |&slot: &Slot| match self.latest(slot) {

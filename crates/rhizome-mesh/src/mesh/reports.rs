@@ -48,9 +48,9 @@ impl<B: Backend> Mesh<B> {
                 }
             }
             Report::Left { from: Sender { slot, id }, failed } => {
+                self.table.leave(now, slot, &self.inventories);
                 self.inventories.leave(slot);
                 self.requests.leave(slot);
-                self.table.leave(slot);
                 self.searches.leave(slot);
                 self.view.leave(slot);
                 self.disputes.leave(slot);

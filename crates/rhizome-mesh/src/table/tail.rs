@@ -16,6 +16,7 @@
 //! - Blocks in the tail take no [places](retention::Room), so one that is not entered may come late only on the
 //!   neighbours' [word](Table::attest).
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -26,7 +27,7 @@ use rhizome_wire::names::Height;
 use super::space::{Amount, Space};
 use super::youth::Youth;
 use super::{Entry, Table, keys, retention, rounds};
-use crate::config::{Config, MOST_YOUNG_BLOCKS, SPREADING_BLOCKS, bytes_left_free, young_bytes};
+use crate::config::{Config, MOST_YOUNG_BLOCKS, bytes_left_free, young_bytes};
 use crate::event::Origin;
 use crate::inventories::Inventories;
 use crate::report::YoungLimit;
@@ -103,9 +104,11 @@ impl Table {
         limited.filter(|&(_, at)| reviewed_at - at < keep_for).map(|(limit, _)| limit)
     }
 
-    /// A neighbour has left its slot.
-    pub fn leave(&mut self, slot: Slot) {
-        self.tail.youth.leave(slot);
+    /// A neighbour is leaving its slot, and the `inventories` still have its heights.
+    pub fn leave(&mut self, now: Time, slot: Slot, inventories: &Inventories) {
+        let tail = self.floor.plus(1)..=self.edge();
+        let was_fetching = !tail.is_empty() && inventories.is_fetching(slot, tail);
+        self.tail.youth.leave(now, slot, was_fetching);
     }
 
     /// Every height up to this one is in the tail, or is closed.
@@ -245,14 +248,17 @@ impl Table {
         }
         let newest = self.newest().unwrap_or_default();
         let mut youth = std::mem::take(&mut self.tail.youth);
+        let stored_in_window = LazyCell::new(|| {
+            self.within(window.min(ceiling)..=ceiling).filter(|entry| entry.is_stored()).count()
+        });
         let (mut passed, mut oldest, mut limited) = (self.floor, None, None);
         for (&(height, _), entry) in self.entries.range(keys(Height::ZERO..=window.min(ceiling))) {
             if entry.is_listed() {
                 let limit = self.exceeded_by(all, stored);
-                // Closing a height that has no file frees space only by the blocks above it, of which a window stays.
+                // Closing a height that has no file frees space only by the blocks between it and the window.
                 let may_stay_open = limit.is_none()
                     || self.exceeded_anywhere_by(all).is_none()
-                        && stored.blocks <= self.retain + SPREADING_BLOCKS;
+                        && stored.blocks <= *stored_in_window;
                 let previous = self.signed_previous(entry);
                 let hole = || passed.plus(1)..=previous;
                 if previous > passed
@@ -266,7 +272,10 @@ impl Table {
                 let is_young = youth.is_young(now, entry, inventories)
                     || entry.is_stored() && height >= self.tail.sure_window.0;
                 let fits = if entry.is_stored() { limit.is_none() } else { may_stay_open };
-                if fits && (is_young || youth.awaits(now, (entry, newest), inventories)) {
+                let is_held_back = entry.is_held() && youth.awaits_return(now);
+                if fits
+                    && (is_young || is_held_back || youth.awaits(now, (entry, newest), inventories))
+                {
                     oldest = Some(height);
                     break;
                 }

@@ -32,6 +32,8 @@ pub(super) struct Youth {
     progress: Progress,
     /// Until when the floor does not wait for a neighbour. Each block that is pruned without it renews that.
     stuck_until: Slots<Time>,
+    /// Until when a neighbour may return that has lost its link while it was fetching such blocks.
+    returns_by: Time,
 }
 
 /// How far the neighbours that lack the awaited block have come with the blocks that existed when that wait began.
@@ -48,8 +50,16 @@ impl Youth {
         Youth { keep_for, ..Youth::default() }
     }
 
-    pub fn leave(&mut self, slot: Slot) {
-        self.stuck_until.remove(slot);
+    pub fn leave(&mut self, now: Time, slot: Slot, was_fetching: bool) {
+        let was_stuck = self.stuck_until.remove(slot).is_some_and(|until| now < until);
+        if was_fetching && !was_stuck {
+            self.returns_by = now + PATIENCE;
+        }
+    }
+
+    /// Whether the old blocks stay for such a neighbour.
+    pub fn awaits_return(&self, now: Time) -> bool {
+        now < self.returns_by
     }
 
     /// Whether a listed block is young.
