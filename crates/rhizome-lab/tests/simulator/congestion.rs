@@ -438,7 +438,7 @@ fn blocks_of_an_outage_go_down_the_trees_before_those_have_settled() {
 fn a_producer_whose_line_is_out_tells_its_publisher_to_wait() {
     // The 6 s of `recovers` count from the end of the publisher's backlog, so the chain goes on for longer.
     for seed in 1..=4 {
-        held_but_for(&[], &outage(seed, 12), &["stable", "recovers"]);
+        held_but_for(&[], &outage(seed, 14), &["stable", "recovers"]);
     }
     assert_never_broken("stable", on_many_seeds(&[outage(1, 10)]));
 }
