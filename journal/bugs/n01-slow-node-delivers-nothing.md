@@ -1,6 +1,6 @@
 # N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come
 
-**Status:** partly fixed. **Found by:** outside review.
+**Status:** fixed. **Found by:** outside review.
 
 **How it showed.** With 30 Mbit/s at the target load, at most two of 20 blocks arrived while they were published. The line could carry 14.
 
@@ -15,4 +15,5 @@ With the second fix, `a_line_that_is_too_slow_for_all_blocks_delivers_steadily` 
 **Cost.** Such a node delivers out of order, and may leave a large block until smaller ones stop coming.
 In one audit in which the machine was also short of CPU, only two blocks came in 54 s. That is left to [busy machines](late-on-busy-machines.md).
 
-**Still open.** A slower line is used to under 80 %. Simulated, deliveries come up to 2.2 s later than that allows on all of four seeds at 12 Mbit/s, and up to 0.8 s on one of four at 20. `so_does_a_line_of_12_mbit`, in the same file, is expected to fail.
+**Slower lines** were long used to under 80 %: with 0.6.0, on two of five simulated seeds at 12 Mbit/s. Since [old blocks wait only for a real shortage](../supply.md), none of 15 seeds at 12 Mbit/s is, and none of ten at 20.
+We did not trace which of those rules cured it. `so_does_a_line_of_12_mbit`, in the same file, is now a plain test.

@@ -45,7 +45,8 @@ fn a_line_that_is_too_slow_for_all_blocks_still_delivers_some() {
 /// As in the audit: a block takes 2.63 s on a wire of 30 Mbit/s, and each delivery may be 1.5 s late.
 fn falls_behind_its_line(seed: u64, mbit: u64) -> bool {
     let due = |count: u64| Duration::from_millis(2630 * 30 / mbit * count * 5 / 4 + 1500);
-    slow_deliveries(seed, mbit).into_iter().zip(1..).any(|(at, count)| at > due(count))
+    let times = slow_deliveries(seed, mbit);
+    times.len() < 5 || times.into_iter().zip(1..).any(|(at, count)| at > due(count))
 }
 
 #[test]
@@ -55,9 +56,8 @@ fn a_line_that_is_too_slow_for_all_blocks_delivers_steadily() {
     });
 }
 
-/// Open: see `journal/bugs/n01-slow-node-delivers-nothing.md`.
+/// See `journal/bugs/n01-slow-node-delivers-nothing.md`.
 #[test]
-#[should_panic(expected = "under 80 % of its line")]
 fn so_does_a_line_of_12_mbit() {
     for seed in 1..=4 {
         assert!(!falls_behind_its_line(seed, 12), "under 80 % of its line, on seed {seed}");
