@@ -318,3 +318,37 @@ fn in_memory_they_stay_within_the_bytes_of_a_window_of_the_largest_blocks() {
     let kept = [1, 2].map(|node| net.nodes[node].disk.blocks.len());
     assert!(kept[0] == 100 && (RETAIN..=RETAIN + 30).contains(&kept[1]), "{kept:?}");
 }
+
+/// Node 3 has 40 blocks, and misses so many more while a quota refuses its writes for over a minute.
+fn after_a_lifted_quota(missed: u64) -> Net {
+    let mut net = started(&[600; 4]);
+    chain_with_free_disk(&mut net, 1..=40, 1 << 30);
+    net.stop(3);
+    chain(&mut net, 41..=40 + missed, 100, &[]);
+    net.nodes[3].filter = Some(Box::new(|frame| !matches!(frame, Frame::Feedback(_))));
+    net.start(3);
+    for _ in 0..62 {
+        net.mesh(3).set_free_disk(1 << 30);
+        net.mesh(3).handle_disk_full();
+        net.run(1000);
+    }
+    net.run(10_000);
+    chain_with_free_disk(&mut net, 41 + missed..=100 + missed, 1 << 30);
+    net
+}
+
+#[test]
+fn a_quota_that_has_been_lifted_closes_no_height() {
+    let mut net = after_a_lifted_quota(60);
+    net.nodes[3].filter = None;
+    net.run(70_000);
+    assert_eq!((net.undelivered(3, 1..=160), &net.nodes[3].disk.gaps), (0, &vec![]));
+}
+
+/// See `journal/bugs/qu1-lifted-quota-shortens-the-tail.md`.
+#[test]
+#[should_panic(expected = "young blocks are still pruned")]
+fn nor_does_it_shorten_the_tail() {
+    let net = after_a_lifted_quota(0);
+    assert!(net.nodes[3].disk.floor <= 40, "young blocks are still pruned");
+}

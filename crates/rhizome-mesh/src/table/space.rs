@@ -69,6 +69,13 @@ impl Space {
         }
     }
 
+    /// Whether these blocks fit but for a quota that has not lately refused a write, and so may have been lifted.
+    pub fn may_fit(&self, now: Time, stored: Amount) -> bool {
+        self.refusals.is_none_or(|(_, last)| now - last >= RETRIED_WITHIN)
+            && stored.on_disk() <= self.bytes.measured()
+            && stored.blocks as u64 <= self.files.measured()
+    }
+
     /// The limit that these blocks are over, if any.
     pub fn exceeded_by(&self, now: Time, stored: Amount) -> Option<YoungLimit> {
         if stored.on_disk() > self.bytes.most(now) {
@@ -86,7 +93,7 @@ struct Allowance {
     margin: u64,
     /// The allowances of the last [`PASSING`] that no later one has reached, each with the time until which it held.
     recent: VecDeque<(Time, u64)>,
-    /// Until when a quota is assumed, and what that allows.
+    /// Until when a quota is assumed, and what the blocks took when it refused more. Taking more refutes it.
     quota: Option<(Time, u64)>,
     /// The last reading explains why a write finds no room.
     is_short: bool,
@@ -101,6 +108,7 @@ impl Allowance {
 
     fn record(&mut self, now: Time, (free, margin): (u64, u64), taken: u64) {
         self.margin = margin;
+        self.quota.take_if(|&mut (_, refused_at)| taken > refused_at);
         // The blocks that a start finds have fitted until now.
         let (_, last) = self.recent.pop_back().unwrap_or((now, taken));
         self.recent.push_back((now, last));
@@ -117,17 +125,17 @@ impl Allowance {
     }
 
     fn set_quota(&mut self, now: Time, taken: u64) {
-        self.quota = Some((now + QUOTA_HOLDS_FOR, self.of(taken)));
+        self.quota = Some((now + QUOTA_HOLDS_FOR, taken));
+    }
+
+    /// What the readings allow.
+    fn measured(&self) -> u64 {
+        self.recent.front().map_or(u64::MAX, |&(_, allowed)| allowed)
     }
 
     fn most(&self, now: Time) -> u64 {
         let quota = self.quota.filter(|&(until, _)| now < until);
-        self.recent
-            .front()
-            .copied()
-            .into_iter()
-            .chain(quota)
-            .fold(u64::MAX, |most, (_, allowed)| most.min(allowed))
+        quota.map_or(u64::MAX, |(_, taken)| self.of(taken)).min(self.measured())
     }
 }
 

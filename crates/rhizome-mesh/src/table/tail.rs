@@ -258,7 +258,8 @@ impl Table {
                 // Closing a height that has no file frees space only by the blocks between it and the window.
                 let may_stay_open = limit.is_none()
                     || self.exceeded_anywhere_by(all).is_none()
-                        && stored.blocks <= *stored_in_window;
+                        && (stored.blocks <= *stored_in_window
+                            || self.tail.space.may_fit(now, stored));
                 let previous = self.signed_previous(entry);
                 let hole = || passed.plus(1)..=previous;
                 if previous > passed
