@@ -16,7 +16,13 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | A follower [gets gaps if its pins refuse over a block a second](mb8-follower-lacks-older-refused-blocks.md), and may for refused blocks below the newest 64 if the chain skips heights. | Pin a member that has no judge. |
 | On a fast chain, a node that is short of CPU has had gaps [after a lost disk](cp4-starved-follower-gives-up-blocks.md), [a pause](cp3-links-time-out-in-own-socket.md) or [hiccups](me3-hiccups-slow-down-catch-up.md). Keeping blocks by time cured that in the simulator, and is untried on real processes. | Give it cores of its own, and raise `retain_seconds`. |
 | A producer can [let a `PUT` overtake a lower one that got `busy`](refused-put-is-overtaken.md), whose height then stays empty. | Wait for a 202 under `?confirm=false` before the next. |
-| [A confirmed block may be forgotten](b11-upgrade-without-directories.md) if most nodes upgrade or roll back with empty directories. | Keep the directories, and put the `genesis` line in the roster. |
+| [A confirmed block may be forgotten](b11-upgrade-without-directories.md) if a quorum start with empty directories, and their keys' folders are read-only, as in the shipped unit and container, or lost. | Keep the directories, and put the `genesis` line in the roster. |
+| Under a clock with several heights to a slot, a hostile producer that fills the limits of young blocks [pushes confirmed blocks out early](jn2-unused-rounds-push-out-confirmed-blocks.md). With `retain_seconds = 0` it need not fill them. | Use a judge. |
+| Beside witnesses of 0.6.0, a short cut can get [a block's only copy marked as spare](sp1-only-copy-is-marked-spare.md) under a short window. | Upgrade the witnesses. |
+| With over about 128 `PUT`s under way, [one stall leaves hundreds of heights empty](dp5-repeated-put-finds-no-room.md). | Keep at most 64 under way. |
+| [A signer that restarts under a fast chain](rs5-signers-outage-leaves-heights-empty.md) leaves heights empty. | Wait for a 202 under `?confirm=false` before the next. |
+| [After a cured leap](rs6-cured-leap-lets-puts-overtake.md), overlapping `PUT`s overtake each other. | Restart the producer. |
+| With `retain_seconds = 0`, or young blocks at a limit, a late block [can be 410 just after it is announced](mn2-announced-block-is-pruned-at-once.md). | Treat that as a gap. |
 
 ### Wrong answers
 
@@ -24,27 +30,58 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 |---|---|
 | After two restarts while a third witness is away, [a block that the judges refuse can hold the true leader's up](kd6-second-heir-keeps-a-stray.md) until its first `PUT` has ended in `unconfirmed`. | Put it again. |
 | If all witnesses lose the files of a disputed height's confirmed block, [nodes say "ready" without it](losers-header-outlasts-lost-copies.md). | Ask for it by hash. |
-| A node that loses files while its reads fail [can say "ready" without them](failed-reads-hide-lost-files.md). | Ask for the block. |
-| Among pins of a follower's own kind, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
+| Among pins of a follower's own kind that pin no member, [one liar can have it deny a confirmed block](co4-one-lying-pin-denies-a-block.md). | Pin public members. |
 | [A node that is cut off says "ready" for up to 5 s](b19-ready-outlasts-a-cut.md), without the blocks that are confirmed meanwhile. | Ask for the block, since each 404 is checked afresh. |
 | [A height that you give too low](b24-false-word-frees-a-height.md), to a producer, a signer or a refounding, can get a second block. So can one whose producer loses its disk while its signer has a record from just before that block. | Give a higher one if you are unsure, and never restore a signer's record. |
 | Heights that a sole producer [skips across its restart or a cut](b17-skip-across-a-restart-is-a-gap.md) are a `gap`. | Ask your consensus whether they had blocks. |
 | [A roster that was put is dropped](b12-given-roster-is-dropped.md) after a lost disk. | Put it again, and keep the file up to date. |
+| A member whose judge has refused one header [can be ready without the leader's block](rs7-refused-header-waives-the-leaders-block.md) if all relays near it restart, or run 0.6.0, before it hears of that. | Ask for it by hash. |
+| Under the host's finality, [lost disks can be ready with no block](jn9-empty-disks-are-ready.md) at position 0 or under a clock, if their keys' folders are read-only. | Give no position until you know it. |
+| A confirmed block that the witnesses have pruned [gets 404 by hash](jn16-pruned-block-gets-404-by-hash.md). | Ask by height too, and run an archive. |
+| Below hundreds of scattered young blocks, [an empty height gets `forgotten`](cr7-kept-height-is-forgotten.md) in place of 404. | Ask your consensus whether it had a block. |
+| Two nodes with short windows that are cut off together [report no gap and prune nothing](le6-shared-cut-passes-for-a-leap.md) for up to 1,000 blocks. | Keep `retain_blocks` at 128. |
+| An open follower reports [gaps for long skips that it catches up on](of12-long-skips-become-gaps.md). | Ask a member, or use pins without `bootstrap`. |
+| `publish --stream` from a pipe, with no `--height`, [publishes its bytes again](rs4-streamed-publish-is-repeated.md) if the node has published another block since. | Give `--height`. |
+| Where seats are drawn, a member without one [says "healthy" for up to 30 s without a quorum](re3-healthy-without-a-quorum.md). | Watch a witness's status. |
+| A producer with a remote signer [says `outdated` only once its next block is due](up6-signer-hides-that-a-producer-is-outdated.md). | Give the word after every lost disk. |
+| Among thousands, [`rhizome network` shows an old roster, release or address for minutes](up11-reports-are-late-among-thousands.md), and a move after many restarts is followed as late. | Wait five minutes. |
+| A rotten file [goes unseen for up to 25 minutes](jn13-rotten-large-file-goes-unseen.md) in a window of 1 GiB, unless it is read. | |
+| On a sparse chain, the pruning of over 4,096 blocks [voids the last cursor](cr8-pruning-voids-a-fresh-cursor.md). | Read on without a cursor, and skip what you have. |
 
 ### Stalls
 
 | What you see | What to do |
 |---|---|
 | [A witness with over two thirds of the stake that loses its disk](g6-large-witness-never-returns.md) never takes office again, and nothing is confirmed. | Refound. |
-| A start that disowns blocks of 0.3.0, or of 0.4.0 after a repeated `PUT`, [marks them as abandoned](mc6-confirmed-blocks-are-marked-abandoned.md), and their producer may then sign nothing. | Delete the marks, as `status` says. |
+| A start that disowns blocks of 0.3.0 [marks them as abandoned](mc6-confirmed-blocks-are-marked-abandoned.md), and their producer may then sign nothing. | Delete the marks, as `status` says. |
 | A fast chain that goes back from the host's finality to witnesses [can get `busy` for a minute](return-to-witnesses-is-busy.md). | Keep putting the block. |
-| A producer that has lost its disk [can get `busy` for 10 to 20 s](emptied-producer-is-busy.md) while it fetches its old blocks. | Keep putting the block. |
 | [`status` can stay degraded](nc4-status-stays-degraded.md) at a sound node, which holds a recipe up. | Read its reason. |
 | A disowned height [gets "ask again" until this node prunes it](b59-ask-again-for-ever.md). | Ask by hash. |
 | [Two of three witnesses stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md), until the third is back. | Have four witnesses. |
 | With `retain_seconds = 0`, a member that missed a burst [can stay unready on an idle chain](unentered-blocks-find-no-place.md). | Keep the default. |
 | A follower [can stay unready behind one pin with a shorter window](follower-lacks-what-its-pin-inherited.md). | No remedy has been tried. |
 | [A chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md) if the new term begins over 16 of its usual steps after the last block, and beyond the horizon. | Lower the old key's `last_height` to its last block. |
+| A leaver with `advertise` or `open_followers` [takes the roster, and then does not start](up7-reload-takes-a-roster-that-stops-the-next-start.md). | Remove those settings. |
+| Under the host's finality, a validator whose fellows were all replaced while it was down [refuses the roster in force](hf9-returning-validator-refuses-the-roster.md). | Put it with `?disown=true`. |
+| After a lost disk, a sifted `PUT` [can give another roster, which then stays](hf11-lost-disk-sifts-another-roster-for-good.md). | Put another node's roster first, unsifted. |
+| [A repeated `PUT` with `?sift=true`](up8-repeated-put-sifts-another-roster.md) can give another roster, or get 409. | Number the rosters, and take that 409 for success if the node has the number. |
+| A restored backup [runs on its old roster beside a newer file](jn8-backup-brings-back-an-older-roster.md). A lost disk also forgets the leaders and the format. | Run `rhizome reload --replace`, and put those again. |
+| A start [takes a roster file with a lower number](le3-restart-takes-an-older-roster.md). | Correct a file that a reload has refused. |
+| A roster that was put [is dropped in silence if the file `roster` is lost](missing-roster-ignores-its-mirror.md). | Put it again after each start. |
+| On the way back from the host's finality, [`refound` can write a line that the others refuse](up9-refound-writes-a-line-that-others-refuse.md). | Run it beside a node that has kept its disk since before the switch. |
+| After the validators restart, [open followers that are far from all of them can stay an island](of4-far-followers-stay-an-island.md). | Pin a member at one of them. |
+| [Open followers in one /24 can lock out another](of5-followers-of-one-site-lock-one-out.md). | Pin a member. |
+| [Open followers with an old roster can starve one that has the new](of11-stale-followers-starve-a-sound-one.md). | Pin a member. |
+| [An open follower does not find its seed after that has moved](pu5-follower-keeps-its-seeds-old-address.md). | Restart the follower. |
+| [An entry that names an open follower's link key locks the follower out](cl7-entry-takes-a-followers-link-key.md). | Give the follower a new key file. |
+| [Guests count in the alerts on loss and on few neighbours](of9-strangers-line-degrades-a-validator.md). | Check `rhizome status`. |
+| If every member moves with `advertise`, [the last is cut off](pu2-last-member-to-move-is-stranded.md). | Put the new addresses in the roster before the last moves. |
+| A member that has moved [is sought at its old address if it loads the next roster first](pu8-mover-with-the-next-roster-is-forgotten.md). | Reload it last. |
+| [Nobody follows a name in `advertise`](pu9-advertised-name-is-the-hosts-own-view.md) that the member's own host finds at a local address. | Advertise an IP address. |
+| Where seats are drawn, [a reload or a handover makes sound nodes unready](mn4-reload-makes-sound-nodes-unready.md) for about a second. | Let a load balancer wait for several failed checks. |
+| Where seats are drawn, [over two thirds of the stake can be no quorum](re4-seventy-percent-of-the-stake-is-no-quorum.md). | Keep over four fifths up, or list the witnesses. |
+| [`config check` takes minutes](re6-config-check-takes-minutes.md) for 1,000 producers with lists of witnesses and many terms. | Wait. A start is not slow. |
+| After a producer's restart, [bytes that had their 201 get 503 while the quorum is away](cr9-confirmed-block-is-unconfirmed-again.md). | Put them again later. |
 
 ### Blocks that do not come, or come slowly
 
@@ -57,7 +94,7 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | A sparse chain [says `busy` if its hosts name few of the heights that have blocks](x02-unnamed-blocks-compete-for-places.md). | Give every such height as a position. |
 | If over 127 of over 254 producers have a `last_height`, [a handover](x01-changing-producers-stops-the-chain.md) may delay or stop nodes that have no position. | Delete the retired entries first. |
 | [A member that syncs from genesis](u10-sync-from-genesis.md) gets no link from just any member of a large roster. | Take its pins from `Pin::likeliest`. |
-| `catch-up`: [many empty nodes beside few holders](c03-catch-up-from-few-holders.md) may take over 60 s [on busy machines](../starved-catch-up.md), or while the only holder goes on producing. So may [a node that has no CPU to spare](slow-machine-starves-old-blocks.md). | Restart few empty nodes at a time, and give each its cores. |
+| `catch-up`: [many empty nodes beside few holders](c03-catch-up-from-few-holders.md) may take over 60 s [on busy machines](../starved-catch-up.md), or while the only holder goes on producing. So may [a node that has no CPU to spare, or a far one whose host stalls](slow-machine-starves-old-blocks.md). | Restart few empty nodes at a time, and give each its cores. |
 | `by-hash`: a far block may take over 3 s [if it is large](far-large-block-is-late-by-hash.md), [beside hostile members](c21-false-offers-hide-a-holder.md), or [for a follower that asks for over twelve](o08-follower-denies-a-block.md). So may any block [amid some 500 requests for absent hashes](f04-absent-hashes-delay-a-block.md). | Ask again after a 503, or pin a node that keeps old blocks. |
 | A large block that is put again [may be late at nodes that have just restarted](k11-producer-is-refused-after-a-restart.md). | Nothing: it comes by catch-up. |
 | Relays that are given no position [get blocks late while too few producers are up](e01-relays-stall-without-keepers.md), and stop if most witnesses have none. One of two is too few. | Give them the position or a clock, or widen the horizon. |
@@ -65,6 +102,12 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | Streams [break `lean` where about half of the nodes have judges](j4-streams-among-judges-break-lean.md). | Put such blocks whole. |
 | [A sudden load of messages that fills both shares](mb3-backlog-of-messages-takes-the-uplink.md) holds the sender's blocks up for some seconds. | Send well under the shares. |
 | Messages that got 202 can be lost [just after their addressee's restart](b104-vote-is-lost-just-after-a-restart.md), or [between members that are over six relays apart](rc7-messages-between-hidden-members.md). | Repeat votes, and keep each hidden member within three pins of a public one. |
+| An archived block of over 32 MiB [does not come by hash under a lowered `max_block_size`](lowered-limit-denies-archived-blocks.md). | Raise the limit again. |
+| [A slow upload at a closed height](dp7-doomed-upload-holds-up-the-next-block.md) holds up the next block. | End such an upload. |
+| `stable`: [a node that lacks a fifth of the CPU](sl3-small-shortage-makes-every-block-late.md) gets about half of the blocks while the load lasts, seconds late. | Give it the cores that the guide asks for. |
+| [A clock that is over 64 slots behind](dk6-slow-clock-makes-a-node-late.md) makes its node late, even within the 5 s that are allowed. | Keep clocks within 64 slots. |
+| [A leader that is short of CPU](vt1-votes-hold-up-the-leaders-block.md) sends its block seconds late if thousands vote to it. | Give each leader two cores. |
+| Among thousands of members, [a message to a hidden one may be lost](re2-message-to-a-hidden-member-is-lost.md) for some 20 s after its outage. | Send it again. |
 
 ### Attacks
 
@@ -79,6 +122,7 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | A hostile producer's block that most neighbours hold [can make a node unready for a tenth of a second](e02-hostile-blocks-keep-a-node-unready.md). | Let a health check fail twice before it acts. |
 | A producer that ends a stream with a longer block of other bytes, or signs two sets of manifests, [leaves no evidence](b68-faults-that-leave-no-evidence.md). | Watch for `withdrawn`, and `rhizome_producer_faults_total`. |
 | After a double signature, [a `GET` without a hash goes on giving the loser](b76-plain-get-gives-the-loser.md). | Ask with `?hash=`. |
+| `rhizome check` [may report `cut-off` as broken](sl4-checker-blames-a-node-for-its-path.md) after a stall on a polluter's path. | Look for such a stall, and play the run again. |
 
 ### Time and traffic
 
@@ -97,9 +141,10 @@ None of these loses a block.
 A finding's letter says where it was found. Outside review: P the promises, S storage, C catch-up, U users' interfaces, M the mesh, L the link, N networks, K what was already admitted, A answers, H hosts.
 Later tests: O operating, R returning nodes, V the promises again, W witnesses, X the watermark, D disks, Y rations, F fetching, T terms and quorums.
 Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z the operator's tools, I clients, ST stress, CP starved nodes, J streams, PB other projects' bugs, GD guards, LD leads, B what was already known.
-Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each. Findings that are one bug share a file.
+Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each.
+Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality, UP upgrades, OF open followers, RE and MN large networks, RS judges and signers, PU other projects' bugs, LE the Rust interfaces, JN what the journal admitted. Findings that are one bug share a file.
 
-## Open (41)
+## Open (76)
 
 | Bug | Found by |
 |---|---|
@@ -120,32 +165,67 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [B75. An eavesdropper can repeat a pin's pass](b75-repeated-pass-finds-a-hidden-member.md) | the list of known bugs, as the rest of [L5](l05-stranger-finds-a-hidden-member.md) and [L2](l02-replies-fill-the-send-buffer.md) |
 | [B76. After a double signature, a plain `GET` goes on giving the loser](b76-plain-get-gives-the-loser.md) | the project |
 | [B93. A node served a polluter for 27 ms too long](b93-polluter-is-served-late.md) | the project, in [a run of 1,499 real nodes](../three-thousand.md) of 0.3.0 |
+| [CL7. An entry with an open follower's link key locks that follower out](cl7-entry-takes-a-followers-link-key.md) | an outside tester of 0.6.0 |
 | [CO10. Two members with no stake keep a new network from starting](co10-members-without-stake-stop-a-founding.md) | an outside tester of the core |
+| [CR7. An empty height gets `forgotten` although nobody has pruned it](cr7-kept-height-is-forgotten.md) | an outside tester of 0.6.0, on real processes |
+| [CR8. Prunings void the cursor of a client that has read every event](cr8-pruning-voids-a-fresh-cursor.md) | an outside tester of 0.6.0, on real processes |
 | [A crash before a ban is synced gives the peer another batch](crash-before-a-ban-is-synced.md) | outside review |
-| [A producer that has lost its disk can be `busy` while it fetches its old blocks](emptied-producer-is-busy.md) | the last check of 0.6.0 |
-| [A node is ready without a lost file if its reads fail just then](failed-reads-hide-lost-files.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
+| [DK6. A clock that is 4.5 s behind makes a node late on a fast chain](dk6-slow-clock-makes-a-node-late.md) | an outside tester of 0.6.0, on real processes |
+| [DP5. With over about 128 `PUT`s under way, one stall leaves hundreds of heights empty](dp5-repeated-put-finds-no-room.md) | an outside tester of 0.6.0 |
+| [DP7. An upload that can only get 410 holds up the next block](dp7-doomed-upload-holds-up-the-next-block.md) | an outside tester of 0.6.0 |
 | [A large block from a far holder takes over 3 s by hash](far-large-block-is-late-by-hash.md) | measuring the fix of [C21](c21-false-offers-hide-a-holder.md) |
 | [A follower stays unready for blocks below its only pin's window](follower-lacks-what-its-pin-inherited.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [G6. After a handover, an emptied witness with over two thirds never returns](g6-large-witness-never-returns.md) | the outside tester of quorums |
 | [G7. Two of three stop if one of them restarts](g7-two-of-three-stall-after-a-restart.md) | the outside tester of quorums |
+| [HF11. After a lost disk, the manual's remedy for a sifted roster is refused](hf11-lost-disk-sifts-another-roster-for-good.md) | an outside tester of 0.6.0 |
+| [HF9. A returning validator refuses the roster in force for good](hf9-returning-validator-refuses-the-roster.md) | an outside tester of 0.6.0 |
+| [JN13. A rotten file goes unseen for up to 25 minutes in a window of 1 GiB](jn13-rotten-large-file-goes-unseen.md) | a reader of [the journal](../scrubbing.md), for the list of known bugs of 0.6.0 |
+| [JN16. A confirmed block that the witnesses have pruned gets 404 by hash](jn16-pruned-block-gets-404-by-hash.md) | a reading of the manual's limits, and an outside tester of 0.6.0 showed it |
+| [JN18. Attestations name a set of witnesses and no epoch](jn18-attestations-name-no-epoch.md) | [a second reading](../second-reading-0.6.md) |
+| [JN8. A restored backup runs on its old roster beside a newer file](jn8-backup-brings-back-an-older-roster.md) | a reading of the journal, and an outside tester of 0.6.0 showed it |
 | [K7. The backlog after a pause or a crash is late](k07-backlog-after-a-pause-is-late.md) | outside review |
 | [A block is late if many of its producer's first hops fail](late-behind-failed-first-hops.md) | outside review |
 | [Twelve mixes of the sixth edition have blocks that are late by 2 to 55 s](late-mixes-of-the-sixth-edition.md) | 3,000 fresh seeds of `rhizome sim --edition 6 --hollow --fault-mix` |
 | [Blocks are late on machines that are short of CPU](late-on-busy-machines.md) | outside review |
+| [LE3. A start takes a roster with a lower number](le3-restart-takes-an-older-roster.md) | an outside tester of 0.6.0 |
+| [LE6. Two nodes that are cut off together take their absence for a leap](le6-shared-cut-passes-for-a-leap.md) | an outside tester of 0.6.0, on real processes |
 | [Blocks pile up behind a hidden producer's only sentry](lone-sentry-falls-behind.md) | a test whose random draws had shifted |
 | [After all witnesses have lost a disputed block, nodes stay on the loser's header](losers-header-outlasts-lost-copies.md) | a second reader, from an assertion that had been taken out of a test |
+| [A roster that was put is dropped in silence if its file is missing, although its mirror is sound](missing-roster-ignores-its-mirror.md) | an outside tester of 0.6.0 |
+| [MN4. A reload, and a handover, make sound nodes unready](mn4-reload-makes-sound-nodes-unready.md) | an outside tester of 0.6.0, on real processes |
 | [N9. A node that is never idle believes in random loss for ever](n09-random-loss-is-believed-for-ever.md) | outside review |
 | [N10. `lean` breaks when blocks are rare](n10-rare-blocks-break-lean.md) | outside review |
 | [NA4. A block that its producer cancels in flight can go on at the line's rate](na4-cancelled-block-goes-on-from-its-producer.md) | the audit's `chores`, played by a tester of the core |
 | [NC4. `status` stays degraded at a sound node](nc4-status-stays-degraded.md) | testers of the operator's tools and of the witnesses |
 | [A node whose round trips take over a second gets no blocks](no-link-at-a-round-trip-of-a-second.md) | a tester of the core |
+| [OF11. Followers with an old roster starve one that has the new](of11-stale-followers-starve-a-sound-one.md) | an outside tester of 0.6.0 |
+| [OF12. Long skips that an open follower catches up on become gaps](of12-long-skips-become-gaps.md) | an outside tester of 0.6.0 |
+| [OF4. Far followers stay an island after the validators restart](of4-far-followers-stay-an-island.md) | an outside tester of 0.6.0 |
+| [OF5. Followers in one /24 lock out the one that restarts](of5-followers-of-one-site-lock-one-out.md) | an outside tester of 0.6.0 |
+| [PU2. The last member that moves with `advertise` is cut off for good](pu2-last-member-to-move-is-stranded.md) | an outside tester of 0.6.0, on real processes |
+| [PU5. An open follower never finds its seed again after a move](pu5-follower-keeps-its-seeds-old-address.md) | an outside tester of 0.6.0 |
+| [PU8. A member that has moved is forgotten if it loads the next roster first](pu8-mover-with-the-next-roster-is-forgotten.md) | an outside tester of 0.6.0, on real processes |
+| [PU9. A name in `advertise` is looked up only by the member's own host](pu9-advertised-name-is-the-hosts-own-view.md) | an outside tester of 0.6.0, on real processes |
+| [RE2. Among 3,000 members, messages to a hidden member are lost after its outage](re2-message-to-a-hidden-member-is-lost.md) | an outside tester of 0.6.0, on real processes |
+| [RE3. A member without a seat says "healthy" while there is no quorum](re3-healthy-without-a-quorum.md) | an outside tester of 0.6.0 |
+| [RE4. 70 % of the stake can be no quorum](re4-seventy-percent-of-the-stake-is-no-quorum.md) | an outside tester of 0.6.0, on real processes |
+| [RE6. `config check` takes minutes for many producers with a list of witnesses](re6-config-check-takes-minutes.md) | an outside tester of 0.6.0 |
 | [A fast chain that returns to witnesses can be `busy` for a minute](return-to-witnesses-is-busy.md) | a tester of the host's finality |
 | [A narrow open follower is flooded when it restarts](restarted-open-followers-are-flooded.md) | a developer, among 10,000 simulated followers |
 | [A producer lets a higher `PUT` overtake one that it has just refused](refused-put-is-overtaken.md) | the last check of 0.6.0 |
+| [RS5. A signer that restarts under a fast chain leaves heights empty](rs5-signers-outage-leaves-heights-empty.md) | an outside tester of 0.6.0 |
+| [RS6. After a cured leap, overlapping `PUT`s overtake each other](rs6-cured-leap-lets-puts-overtake.md) | an outside tester of 0.6.0 |
+| [SL3. A node that lacks a fifth of the CPU loses half of the blocks](sl3-small-shortage-makes-every-block-late.md) | an outside tester of 0.6.0, on real processes |
+| [SL4. The checker blames a node for a stall on its path](sl4-checker-blames-a-node-for-its-path.md) | an outside tester of 0.6.0, on real processes |
 | [A member that keeps no blocks by time stays unready after a burst](unentered-blocks-find-no-place.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
+| [UP11, RE5 and MN3. Among 3,000, a new roster, release or address shows only after minutes](up11-reports-are-late-among-thousands.md) | three outside testers of 0.6.0, on real processes |
+| [UP7, OF8, PU6. A reload takes a roster with which the node cannot start](up7-reload-takes-a-roster-that-stops-the-next-start.md) | three outside testers of 0.6.0 |
+| [UP8. A repeated `PUT /v1/roster?sift=true` gives another roster](up8-repeated-put-sifts-another-roster.md) | an outside tester of 0.6.0 |
+| [UP9. On the way back from the host's finality, `refound` can write a line that the others refuse](up9-refound-writes-a-line-that-others-refuse.md) | an outside tester of 0.6.0 |
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
+| [VT1 and MN1. The votes that a leader gets hold its own block up for seconds](vt1-votes-hold-up-the-leaders-block.md) | an outside tester of 0.6.0, on real processes |
 
-## Partly fixed (51)
+## Partly fixed (61)
 
 | Bug | Found by |
 |---|---|
@@ -165,22 +245,27 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [CP3. Links time out while their packets wait in the node's own socket](cp3-links-time-out-in-own-socket.md) | the outside tester of nodes that are short of CPU |
 | [CP4. A wiped follower that is short of CPU gives up blocks of a fast chain](cp4-starved-follower-gives-up-blocks.md) | the outside tester of nodes that are short of CPU |
 | [CP6. At a node that is short of CPU, a fetch by hash waits behind catch-up](cp6-by-hash-waits-behind-catch-up.md) | the outside tester of nodes that are short of CPU |
+| [CR9. Bytes that had their 201 get 503 `unconfirmed` while the quorum is away](cr9-confirmed-block-is-unconfirmed-again.md) | an outside tester of 0.6.0 |
 | [E1. Relays without a host stop while too few keepers are up](e01-relays-stall-without-keepers.md) | the sixth edition of the fault mixes |
 | [E2. A hostile producer's block that most neighbours hold keeps a node unready](e02-hostile-blocks-keep-a-node-unready.md) | the sixth edition of the fault mixes |
 | [F4. Requests for hashes that nobody has delay a block that a neighbour holds](f04-absent-hashes-delay-a-block.md) | a tester of fetching |
 | [On a fast line, a node that is short of CPU gets a block only when the load ends](fast-line-outruns-a-slow-node.md) | `scripts/relays.py`, once it kept ten blocks on their way |
 | [J4. Among judges, streamed blocks break `lean`](j4-streams-among-judges-break-lean.md) | the outside tester of the data path |
+| [JN2. Under a clock, rounds that never began push confirmed blocks out](jn2-unused-rounds-push-out-confirmed-blocks.md) | a reader of the journal, and then an outside tester of 0.6.0 on real processes |
+| [JN9. Under the host's finality, empty disks are ready with no block](jn9-empty-disks-are-ready.md) | an outside tester of 0.6.0 |
 | [K5. `lean` breaks when delays wander](k05-wandering-delays-break-lean.md) | outside review |
 | [K8. A producer whose line is out tells nobody to wait](k08-cut-off-producer-is-not-busy.md) | outside review |
 | [K9. A node exchanges pieces of one block with more than twelve peers](k09-more-than-twelve-peers.md) | outside review |
 | [K11. An honest producer is refused after a restart, and its block is late](k11-producer-is-refused-after-a-restart.md) | outside review |
 | [K13. The checker's excuses passed real breaches](k13-checker-passes-breaches.md) | outside review |
 | [KD6. Two witnesses that have inherited a stray keep each other from refuting it](kd6-second-heir-keeps-a-stray.md) | a tester of [KA2](ka2-inherited-stray-shuts-out-a-block.md)'s fix |
+| [Lowering `max_block_size` makes archived confirmed blocks a 404](lowered-limit-denies-archived-blocks.md) | a tester of the clients of 0.6.0 |
 | [M11. A bad piece can go unseen, so its sender is not cut off](m11-bad-pieces-go-unseen.md) | outside review |
 | [MB3. After an outage, small messages take the whole uplink, and large ones are lost](mb3-backlog-of-messages-takes-the-uplink.md) | a tester of the clients |
 | [MB8. A follower gets gaps for older blocks that its pin has refused](mb8-follower-lacks-older-refused-blocks.md) | a tester of the clients |
 | [MC6. After an upgrade, a disowning start marks confirmed blocks as abandoned](mc6-confirmed-blocks-are-marked-abandoned.md) | a tester of the operator's tools |
 | [ME3. A node with hiccups catches up more slowly, and can get gaps](me3-hiccups-slow-down-catch-up.md) | a tester of [CP2](cp2-catch-up-starves-live-blocks.md)'s fix |
+| [MN2. A block is announced as `delivered`, and is 410 a moment later](mn2-announced-block-is-pruned-at-once.md) | an outside tester of 0.6.0, on real processes |
 | [N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come](n01-slow-node-delivers-nothing.md) | outside review |
 | [N2 and K6. Bursts that lose most packets, but not all, cut the rate and make blocks late](n02-partial-bursts-cut-the-rate.md) | outside review |
 | [N4. A majority of slow relays makes the nodes on good lines late](n04-slow-relays-make-others-late.md) | outside review |
@@ -189,14 +274,19 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [N8, K10 and P11. Policers and narrow shared lines drop far more than a tenth](n08-policers-are-flooded.md) | outside review |
 | [NE2. A starved node on a narrow line gets live blocks late while it catches up](ne2-expiring-blocks-make-live-ones-late.md) | a tester of [ME3](me3-hiccups-slow-down-catch-up.md)'s fix |
 | [O8. A follower gets 404 by hash for blocks that a reachable member holds](o08-follower-denies-a-block.md) | a tester of the operator's tools |
+| [OF9. A stranger's lossy line degrades a validator](of9-strangers-line-degrades-a-validator.md) | an outside tester of 0.6.0 |
 | [OP5. A reload during a signature stops the chain one window later](op5-reload-misses-the-block-being-signed.md) | an outside tester of the operator's tools |
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
 | [RC7. Messages between hidden members get 202 and never arrive](rc7-messages-between-hidden-members.md) | the outside tester of the record of requests |
 | [A hidden member notices late that its sentry has restarted](restarted-sentry-is-noticed-late.md) | a test of votes while nodes restart |
 | [A delay that rises under load is taken for a queue, and blocks take up to 22 s](rising-delay-cuts-the-downlink.md) | a tester of the promises, and traced by a tester of the fix of [K5](k05-wandering-delays-break-lean.md) |
+| [RS4. `publish --stream` that is run again publishes the bytes twice](rs4-streamed-publish-is-repeated.md) | an outside tester of 0.6.0 |
+| [RS7. A refused header makes a node "ready" without the leader's confirmed block](rs7-refused-header-waives-the-leaders-block.md) | an outside tester of 0.6.0 |
+| [SP1. The only copy of a block is marked `.spare`, and deleted](sp1-only-copy-is-marked-spare.md) | an outside tester of 0.6.0, on real processes |
 | [SR5. A sparse chain stalls at a change of key](sr5-sparse-chain-stalls-at-a-change-of-key.md) | a tester of the fixes to the store and rosters |
 | [T22. A producer behind a closed NAT confirms nothing if a third of its witnesses are behind one too](t22-closed-nats-stop-confirmations.md) | a tester of the promises |
 | [U10. A sync from genesis fails for founders, and in large rosters](u10-sync-from-genesis.md) | outside review |
+| [UP6. With a remote signer, `outdated` shows in neither the status nor the metric](up6-signer-hides-that-a-producer-is-outdated.md) | an outside tester of 0.6.0 |
 | [Withholders stay in the trees of small blocks](withholders-stay-in-small-forests.md) | a test whose block had shrunk |
 | [X1. Adding, retiring or re-keying a producer stops the chain](x01-changing-producers-stops-the-chain.md) | a tester of the watermark |
 | [X2, X3, X7. Honest blocks at heights that were never named compete for a few places](x02-unnamed-blocks-compete-for-places.md) | a tester of the watermark |
@@ -217,7 +307,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 
-## Fixed (503)
+## Fixed (583)
 
 | Bug | Found by |
 |---|---|
@@ -235,6 +325,8 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A10. A `Transport` reports no gaps](a10-transport-hides-gaps.md) | outside review, by reading |
 | [A11. A file beside the log that is damaged or cannot be written is ignored without a word](a11-side-files-fail-in-silence.md) | outside review, by reading |
 | [A14. Any local user can have the producer sign](a14-any-local-user-can-sign.md) | a tester of real processes |
+| [AB1. Under the host's finality, a start with a wrong roster abandons every block of the producer](ab1-wrong-roster-abandons-a-hosts-blocks.md) | an outside tester of 0.6.0, on real processes |
+| [AB2. Deleting a mark frees no space at a running node](ab2-deleted-mark-frees-nothing.md) | an outside tester of 0.6.0, on real processes |
 | [Ground keys outrank everyone at a victim](admitted-ground-keys.md) | outside review |
 | [Anyone can use up the probes' allowance](admitted-probe-allowance.md) | outside review. The way round the first fix was found by a tester of the link and the store |
 | [An entry need not own its link key](admitted-unowned-link-key.md) | outside review |
@@ -281,6 +373,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [The checker blames a producer that guards a block from just before a cut](checker-blames-a-guard.md) | the fault mixes |
 | [The audit's `chores` raises a false alarm](chores-raises-a-false-alarm.md) | a tester |
 | [CL1. A far block that needs over 6.6 s never comes by hash](cl1-slow-block-never-comes-through-a-relay.md) | an outside tester of the clients |
+| [CL2. One cancelled block keeps an open follower unready](cl2-cancel-keeps-an-open-follower-unready.md) | an outside tester of 0.6.0 |
 | [CL2. A former founder of the simplex example, with an empty disk, finalises other blocks](cl2-wiped-founder-votes-in-an-old-epoch.md) | a tester of the clients |
 | [CL3. The Python chain stalls after its validators restart](cl3-python-chain-stalls-after-restarts.md) | a tester of the clients |
 | [CL4. The Python archive ends after its node has made a new token](cl4-archive-ends-at-a-new-token.md) | the outside tester of the clients |
@@ -298,6 +391,13 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A node stays unready for a confirmed block that finds no place](confirmed-block-finds-no-place.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [CP1. Seconds without enough CPU shut a member out for three minutes](cp1-shunned-after-a-shortage.md) | the outside tester of nodes that are short of CPU |
 | [CP5. Loss that begins during a shortage of CPU cuts all rates](cp5-loss-during-a-shortage-cuts-rates.md) | the outside tester of nodes that are short of CPU |
+| [CR1. Disks that are replaced one by one lose young confirmed blocks](cr1-replaced-disks-lose-young-blocks.md) | an outside tester of 0.6.0, on real processes |
+| [CR10, PU10. Rotten files stay unnoticed among many small blocks](cr10-small-blocks-are-checked-slowly.md) | two outside testers of 0.6.0, on real processes |
+| [CR2. A node that is paused for 45 s gets gaps for thousands of confirmed blocks](cr2-short-absence-loses-a-burst.md) | an outside tester of 0.6.0, on real processes |
+| [CR3. A restart deletes the young blocks that the neighbours have pruned](cr3-restart-deletes-young-blocks.md) | an outside tester of 0.6.0, on real processes |
+| [CR4. A follower denies a confirmed block if its pins leave finality to the host](cr4-sampled-word-denies-a-block.md) | an outside tester of 0.6.0 |
+| [CR5. A returning witness fetches its whole tail before its window](cr5-returning-witness-fetches-the-tail-first.md) | an outside tester of 0.6.0, on real processes |
+| [CR6. Blocks near a small `max_block_size` have no tail](cr6-small-largest-block-leaves-no-tail.md) | an outside tester of 0.6.0, on real processes |
 | [A cut around the witnesses' seats leaves nodes ready without a confirmed block](cut-around-the-seats.md) | [the audit](../../audit/README.md#results), simulated |
 | [Loss and cuts wear out a node's lookouts](cut-in-two-steps.md) | reading, then simulated with 200 members |
 | [D1. After one write error, a request by hash gets 503 `disk` for good](d01-old-write-error-fails-a-fetch.md) | a tester of the store |
@@ -311,19 +411,31 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A node that heard a dead proposal first never gets the confirmed block](dead-header-blocks-its-rival.md) | testers of the core |
 | [The default `publish_quorum` does not follow a reloaded roster](default-quorum-ignores-a-reload.md) | a developer |
 | [The deployment files disagree with the node](deploy-files-disagree.md) | a tester of real hosts' faults |
+| [DK1. A disk that is full for 12 s turns confirmed blocks into final gaps](dk1-full-disk-leaves-gaps.md) | an outside tester of 0.6.0, on real processes |
+| [DK2 and RS1. A judge's refusals stop its node's catch-up](dk2-refusals-stop-the-catch-up.md) | two outside testers of 0.6.0, on real processes |
+| [DK3. A block that is put again after a 507 loses its guard at a restart](dk3-block-that-is-put-again-loses-its-guard.md) | an outside tester of 0.6.0, on real processes |
+| [DK4 and LE2. Failed reads at one start erase leaders that got a 204](dk4-failed-read-forgets-the-leaders.md) | two outside testers of 0.6.0, on real processes |
+| [DK5. Two minutes after all nodes restart, one pruning stalls the chain](dk5-one-pruning-stalls-the-chain.md) | an outside tester of 0.6.0, on real processes |
 | [DN1. One skipped height stops a node that has one live pin of three](dn1-unproven-skip-stops-a-follower.md) | a tester of the fixes to searches and messages |
 | [DN2. While their share is full, admitted messages are lost on lossy paths](dn2-full-share-loses-messages.md) | a tester of the fixes to searches and messages |
 | [DN3. A restored producer skips delivered blocks in silence](dn3-restored-producer-skips-delivered-blocks.md) | a tester of the fixes to searches and messages |
 | [DN4. After an outage, a large message starves behind later, smaller ones](dn4-large-message-starves.md) | a tester of the fixes to searches and messages |
 | [DN5. An archive's lookup that timed out counts as "no"](dn5-timed-out-archive-counts-as-no.md) | a tester of the fixes to searches and messages |
+| [DP1. A node that restarts during a burst loses 40 % of it](dp1-restart-during-a-burst-leaves-gaps.md) | an outside tester of 0.6.0, on real processes |
+| [DP2. A node that is away for 40 s from a busy chain over long links loses blocks](dp2-short-absence-from-a-busy-chain-leaves-gaps.md) | an outside tester of 0.6.0, on real processes |
+| [DP3. One slow neighbour keeps a returning node from catching up](dp3-slow-neighbour-stops-catch-up.md) | an outside tester of 0.6.0, on real processes |
+| [DP4. A far node at 30 % loss has a third of its 64 blocks after 60 s](dp4-far-node-does-not-catch-up.md) | an outside tester of 0.6.0, on real processes |
+| [DP6. A small `max_block_size` shortens `retain_seconds` to a few seconds](dp6-small-largest-block-shortens-retention.md) | an outside tester of 0.6.0, on real processes |
 | [E3. A node is ready while it repairs a block that has only just been published](e03-ready-while-a-new-block-is-repaired.md) | the sixth edition of the fault mixes |
 | [Early headers that wait keep a node from asking for those that its position has passed](early-headers-keep-out-passed-ones.md) | a developer, when a test came to fail on its own seed |
 | [A pause just after a node's start is not in its trace, so a test of `explain` fails now and then](early-pause-leaves-no-trace.md) | a developer |
 | [A SIGHUP early in a start ends the node](early-sighup-ends-a-node.md) | a developer |
+| [A producer that has lost its disk can be `busy` while it fetches its old blocks](emptied-producer-is-busy.md) | the last check of 0.6.0 |
 | [`roster admit` takes the stake that an entry claims](entry-claims-its-own-stake.md) | an outside tester who played the operators |
 | [`explain` blames a neighbour for a silence that did not happen](explain-blames-a-silence-of-its-own.md) | a tester |
 | [F1. A follower of a follower gets a false 404 by hash](f01-second-tier-denies-a-block.md) | a tester of fetching |
 | [F2. A false 404 by hash after the holder has lost its packets for 0.7 s](f02-short-outage-hides-a-holder.md) | a tester of fetching |
+| [A node is ready without a lost file if its reads fail just then](failed-reads-hide-lost-files.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [On a fast chain that skips heights, a returning node reports skipped heights as gaps](fast-sparse-chain-gives-needless-gaps.md) | the audit |
 | [A fetch by hash answers before the block is delivered](fetch-by-hash-answers-before-the-delivery.md) | a tester of the clients and connectors |
 | [A stored block that is cancelled and then fetched is never offered again](fetched-block-stays-cancelled.md) | a tester of the clients. A tester of the core showed that the first fix missed blocks in memory |
@@ -363,9 +475,19 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A client that half-closes its connection gets no answer](half-closed-client-gets-no-answer.md) | a tester |
 | [A handover closes the height of a block that is beyond the horizon](handover-shuts-an-early-block.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [A handover to a newcomer stops a healthy network](handover-to-a-newcomer-stalls.md) | `a_producer_hands_over_at_a_height_*`, when epochs came |
+| [An emptied node is healthy without young blocks that only few neighbours keep](healthy-without-what-few-neighbours-keep.md) | seeds 1, 20, 22 and 44 of the histories in which features meet (simulated), after the fix of [CR1](cr1-replaced-disks-lose-young-blocks.md) |
 | [Hedges flood the downlink of a node that has just regained its links](hedges-flood-a-returning-node.md) | fault mix 810738, after a change had reshuffled it |
 | [Retiring a producer that has its own witnesses gives two 201s at one height](heir-confirms-beside-the-retired-producer.md) | a tester of the operator's changes |
 | [After a handover, a node is ready without a confirmed block that had a rival](heirs-hold-only-a-rival.md) | [the audit](../../audit/README.md#results), on real processes |
+| [HF1. A returning node deadlocks with a host that learns its leaders from the chain](hf1-returning-node-deadlocks-on-leaders.md) | an outside tester of 0.6.0, on real processes |
+| [HF10. Retired validators that stop keep all the others unready](hf10-retired-producers-keep-all-unready.md) | an outside tester of 0.6.0 |
+| [HF2. A returning node deadlocks with a host that learns the next roster from the chain](hf2-returning-node-deadlocks-on-a-roster.md) | an outside tester of 0.6.0, on real processes |
+| [HF3. One block makes an island of lost disks ready](hf3-one-block-readies-lost-disks.md) | an outside tester of 0.6.0 |
+| [HF4. A follower is ready with no block while its pins have no position](hf4-follower-is-ready-on-an-untold-island.md) | an outside tester of 0.6.0 |
+| [HF5. With no public member, the small side of a partition is ready](hf5-small-side-of-hidden-members-is-ready.md) | an outside tester of 0.6.0 |
+| [HF6. One well-formed entry has a whole sifted roster refused](hf6-one-entry-stops-a-sifted-roster.md) | an outside tester of 0.6.0 |
+| [HF7 and PU3. Leaders that got a 204 are forgotten far above the watermark](hf7-named-leaders-are-forgotten.md) | two outside testers of 0.6.0, on real processes |
+| [HF8. The Python client waits for ever, or exits, for a block that is gone](hf8-python-client-waits-for-a-block-that-is-gone.md) | two outside testers of 0.6.0 |
 | [One hidden witness swaps the whole jury](hidden-witness-swaps-the-jury.md) | a tester of the operator's changes |
 | [On a fast chain a holder evicts the block that it has just read for an asker](holder-evicts-what-it-has-just-read.md) | a test whose random draws had shifted |
 | [A producer throws out honest first hops that are short of CPU](honest-first-hops-thrown-out.md) | [the run of 3,000 real nodes](../three-thousand.md) |
@@ -390,8 +512,16 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [J8. `explain` misreads streamed blocks](j8-explain-misreads-streamed-blocks.md) | the outside tester of streams |
 | [Under jitter and bursts, an uplink stays a fifth above its line](jitter-hides-an-overshoot.md) | a developer, when `scenarios/bursty-loss.toml` came to break `polite` on its own seed |
 | [Jitter hides the fastest train's queue, and a block then overflows the uplink](jitter-hides-the-fastest-train.md) | a test, once the draws had shifted |
+| [JN1. A witness says "ready" before it is back in office](jn1-ready-witness-is-not-yet-in-office.md) | the project |
+| [JN12. A `HEAD` says 200 for a block whose file is gone](jn12-head-says-200-without-the-file.md) | [an outside check](../outside-check-of-the-cures.md), and an outside tester of 0.6.0 showed it |
+| [JN14. `PUT /v1/position` ignores a misspelt `from`](jn14-misspelt-from-is-ignored.md) | a reading of the journal, and an outside tester of 0.6.0 showed it |
+| [JN22. With trusted producers and no position, `status` is never healthy](jn22-trusted-producers-are-never-healthy.md) | the project, and listed by an outside tester of 0.6.0 |
+| [JN3. A producer whose clocks stop counts the receipt of a lost disk](jn3-stopped-clocks-count-a-lost-receipt.md) | the project, which had called it a limit of the design |
+| [JN5. Young blocks are pruned early on the neighbours' word](jn5-young-blocks-go-on-neighbours-word.md) | a reader of the journal, for the list of known bugs of 0.6.0 |
+| [JN6. A node without a host fetches only one window of what it missed](jn6-node-without-a-host-fetches-one-window.md) | the authors of [the tail](../retention-by-time.md), from reading |
 | [Joined runs outgrew a receiver's room for fragments](joined-runs-outgrow-reassembly.md) | a second reader |
 | [A request whose JSON body stalls keeps its connection for ever](json-body-has-no-timeout.md) | a tester of the clients and connectors |
+| [With `api_token_file` or `api_open`, a judge has no seat of its own](judge-has-no-seat.md) | a tester of the fixes, before they were released |
 | [K1 = C14. Two false receipts lose a confirmed block](k01-false-receipts-lose-a-block.md) | outside review |
 | [K12 and N11. The lab reported breaches that were its own](k12-lab-raises-false-alarms.md) | outside review |
 | [KA1. A restart and a handover confirm a second block](ka1-handover-confirms-an-inherited-loser.md) | a tester of the core |
@@ -432,6 +562,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [L12. A replayed echo costs 170 times a forged one](l12-replayed-echo-is-dear.md) | outside review |
 | [A block is late at a node whose neighbours all die while it arrives](late-after-all-neighbours-die.md) | a developer, when a fault mix came to fail on its own seed |
 | [On a fast chain, one producer's late blocks push each other out of memory](late-blocks-evict-each-other.md) | outside review, which saw an honest node wait 19 s for two small blocks. The lab reported nothing |
+| [A node that comes from 0.5.0 after the others takes no new block](late-upgrade-takes-no-wide-block.md) | a tester of the fixes, before they were released |
 | [LD10. Steady changes of stake stop the handovers](ld10-steady-changes-of-stake-stop-handovers.md) | the outside tester of the others' leads |
 | [LD11. A 33rd rival costs a node the confirmed block](ld11-33rd-rival-cancels-the-confirmed-block.md) | the outside tester of the others' leads |
 | [LD12. Two of three confirm nothing under `"any"`](ld12-two-of-three-confirm-nothing-under-any.md) | the outside tester of the others' leads |
@@ -442,7 +573,12 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [LD5. A power loss makes a node forget its first position](ld5-first-position-is-forgotten.md) | the outside tester of leads |
 | [LD7. Newcomers refound without the survivors' blocks](ld7-newcomers-refound-alone.md) | the outside tester of the leads |
 | [LD9, OP7. A node with an empty disk depends on the first term's witnesses](ld9-empty-node-asks-the-first-terms-witnesses.md) | the outside tester of the others' leads, and that of the operator's tools |
+| [LE1. A `Transport` among full nodes denies a confirmed block](le1-transport-denies-a-confirmed-block.md) | an outside tester of 0.6.0 |
+| [LE4. Beside transports, a witness that is down for 4 s gets final gaps](le4-transports-make-a-node-give-up-young-blocks.md) | an outside tester of 0.6.0, on real processes |
+| [LE5. A block that is signed below a confirmed one is pruned unconfirmed after a restart](le5-late-height-is-unguarded-after-a-restart.md) | an outside tester of 0.6.0, on real processes |
+| [One liar leads a heavy newcomer to an epoch of its own](liar-leads-a-heavy-newcomer.md) | an outside tester of 0.6.0, in the simulated history with seed 8100127 |
 | [A long window made a handover outlast "ready"](long-window-slows-a-handover.md) | a simulated change of stake among four witnesses that keep 4,096 blocks |
+| [If both logs lose their last records, nothing notices, and a height is signed twice](lost-end-of-both-logs-goes-unnoticed.md) | a tester who checked a record of requests to 0.6.0 |
 | [An upgraded node that lost its epoch counted as sound](lost-epoch-counts-as-migrated.md) | reading the code |
 | [A lot from a roster that is not in office makes a node ready](lot-of-another-roster.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
 | [A lot keeps a node ready after a handover](lot-outlasts-its-epoch.md) | reading |
@@ -461,6 +597,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [MA4. Three nodes confirm with one other copy, although the settings ask for two](ma4-three-nodes-settle-below-the-setting.md) | a tester of the core |
 | [MA5. On a fast chain, an absence passes for a leap](ma5-absence-passes-for-a-leap.md) | a tester of the core |
 | [MA6. Followers that were down together never settle their absence](ma6-followers-wait-on-each-other.md) | a tester of the core |
+| [Beyond 128 twins, a member behind relays never gets the oldest blocks](many-twins-are-forgotten.md) | a tester of the fixes, before they were released |
 | [MB2. A `Transport` does not record a rival that it signs beside a known block](mb2-transport-forgets-its-rival.md) | a tester of the clients |
 | [MB4. At 25 to 30 % loss, messages along chains of pins are lost](mb4-messages-along-pins-are-lost.md) | a tester of the clients |
 | [MB6. Once its judge has refused 17 old headers, a node asks for no older block](mb6-refused-headers-hide-older-blocks.md) | a tester of the clients |
@@ -503,6 +640,12 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [O13. The Python client passes over heights if it has no cursor yet](o13-python-client-passes-over-heights.md) | a tester of the operator's tools and the clients |
 | [O14. A change of key draws a warning about the position, and an upgrade that needs one draws none](o14-warnings-about-the-position-mislead.md) | a tester of the operator's tools |
 | [O15. `publish` ignores `first_height`, one error is not JSON, and `bearer` is refused](o15-small-faults-of-publish-and-the-api.md) | a tester of the operator's tools |
+| [OF1. A loser's header costs an open follower the confirmed block](of1-losers-header-costs-an-open-follower-a-block.md) | an outside tester of 0.6.0 |
+| [OF10 and PU11. A slow or dead address in `bootstrap` holds up the first start](of10-slow-source-holds-up-the-start.md) | an outside tester of 0.6.0 |
+| [OF2. A former witness that follows openly keeps its old epoch, and votes in it](of2-former-witness-votes-as-a-follower.md) | an outside tester of 0.6.0 |
+| [OF3 and RE1. An open follower never enters a later producer's term](of3-open-follower-never-enters-a-later-term.md) | an outside tester of 0.6.0 |
+| [OF6. Pins make an open follower unready](of6-pins-make-an-open-follower-unready.md) | an outside tester of 0.6.0 |
+| [OF7. Four strangers stop a producer that has a narrow uplink](of7-guests-replies-take-the-uplink.md) | an outside tester of 0.6.0 |
 | [One refusal beside absent witnesses lets a producer prune an unconfirmed block](one-refusal-ends-the-guard.md) | [a second reading](../second-reading-0.4.md) |
 | [OP1. A sole survivor confirms a height from before its refounding](op1-survivor-signs-below-the-refounding.md) | a tester of the operator's tools |
 | [OP2. A founder that is restored from an early backup confirms alone](op2-restored-founder-confirms-alone.md) | a tester of the operator's tools |
@@ -530,9 +673,15 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [PB9. Clients with no token take a node past 1 GiB with unfinished headers](pb9-unfinished-headers-fill-memory.md) | the outside tester of other projects' faults |
 | [A pin's rival makes a follower give up the confirmed block](pins-rival-outvotes-the-confirmed-block.md) | [a second reading](../second-reading-0.4.md) |
 | [A follower stays unready for a block that its pins do not deliver](pins-starve-a-follower.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
+| [Pins that hold a rival make a node ready without its lost file](pins-with-a-rival-excuse-a-lost-file.md) | the wide history 200168, once other changes had shifted its timing |
 | [The manual's pipe confirms half a block if the builder dies](pipe-confirms-half-a-block.md) | the outside tester of other projects' faults |
 | [The disk stories of `cut-off` fail now and then, because the polluter has nothing to relay](polluter-has-nothing-to-relay.md) | a developer |
 | [A restarted producer signs heights that its neighbours have pruned, before its host gives the position](producer-without-position-signs-a-pruned-height.md) | a fault test whose random draws had shifted |
+| [Sifting deletes a member that is made a producer without generators](promoted-member-is-sifted-out.md) | a tester of the clients of 0.6.0 |
+| [PU1. After a burst, a node that was away for 20 s loses confirmed blocks](pu1-burst-outlasts-the-catch-up.md) | an outside tester of 0.6.0, on real processes |
+| [PU4. Young blocks use up the inodes, and the node stops storing](pu4-young-blocks-use-up-the-inodes.md) | an outside tester of 0.6.0, on real processes |
+| [PU7. Young blocks get half of the disk that `config check` states](pu7-young-blocks-get-half-of-the-disk.md) | an outside tester of 0.6.0, on real processes |
+| [The only public member is replaced with no handover, and a height gets two 201s](public-member-is-replaced-without-a-handover.md) | a tester who checked a record of requests to 0.6.0 |
 | [`rhizome publish` advises a height from a node that is not ready](publish-advises-a-stale-height.md) | a tester of the clients and connectors |
 | [The Python client ends in a traceback if an answer is cut within its headers](python-client-fails-on-a-cut-answer.md) | a tester of the clients and connectors |
 | [A start takes 10 s if its questions are in step with bursts of loss](questions-in-step-with-bursts.md) | a fault test whose random draws had shifted |
@@ -557,9 +706,15 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [A relay revived a flood that was over, at its asker's expense](relay-revives-a-flood.md) | the test below, once other work had shifted the nodes' timers |
 | [On a fast chain, a remote node that has fallen a second behind stays there](remote-node-stays-behind.md) | a developer, who tried an outage on a profile |
 | [A damaged block is not repaired on a full disk](repair-needs-room.md) | a developer. That the first fix fell short was found by a tester of the link and the store |
+| [RF1. A mistyped `refound --above` closes heights for good](rf1-second-refounding-cannot-lower.md) | an outside tester of 0.6.0, on real processes |
+| [RF2. A node that has loaded a refounding which is then called off is never ready again](rf2-called-off-refounding-strands-a-node.md) | an outside tester of 0.6.0, on real processes |
+| [RF3. A producer is outdated again after the way back from the host's finality](rf3-outdated-after-the-way-back.md) | an outside tester of 0.6.0, on real processes |
+| [RF4. A node that gets a new disk while a release is on trial cannot go back](rf4-new-disk-cannot-go-back.md) | an outside tester of 0.6.0, on real processes, with the build of `scripts/next-release.sh` |
 | [Two sides of a partition that have different blocks for a height never tell their clients](rivals-after-a-partition-are-silent.md) | a developer |
 | [A roster of many producers took seconds to check](roster-check-builds-tables.md) | timing |
 | [A roster disowns confirmed blocks with only a warning](roster-disowns-blocks.md) | a tester of the operator's tools |
+| [RS2. A read without the token gets a refused block delivered, and costs the leader its height](rs2-read-without-a-token-takes-a-height.md) | an outside tester of 0.6.0 |
+| [RS3. After a cured leap the witnesses show none of the producer's blocks](rs3-cured-leap-hides-a-producers-blocks.md) | an outside tester of 0.6.0, on real processes |
 | [RT7. A large producer's early block keeps restarted nodes unready](rt7-early-block-keeps-restarted-nodes-unready.md) | a second tester of the fixes to the witnesses |
 | [S2 = C8. A wiped producer signs an old height again although all its neighbours are up](s02-wiped-producer-signs-an-old-height.md) | outside review, and by another way a tester of the core |
 | [S3. A full disk stops a node for good, and it forgets cut-offs](s03-full-disk-is-final.md) | outside review |
@@ -585,14 +740,18 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [SD7, LD14. Over 1,024 prunings at once turn proven skips into gaps](sd7-many-prunings-make-gaps-of-skips.md) | the outside testers of disks and of leads |
 | [SD8. A producer that cannot read `segments` at a start signs against its beginning](sd8-unread-segments-free-a-signed-height.md) | the outside tester of disks |
 | [SD9. With a remote signer, a 507 uses the height up](sd9-507-uses-up-a-signers-height.md) | the outside tester of disk faults |
+| [Over HTTP, a search by hash outlives its caller, and delivers the block](search-outlives-its-caller.md) | a tester of the clients of 0.6.0 |
 | [A hostile sentry, or a producer that shares one, can crowd out a hidden producer's polls](sentries-crowd-out-polls.md) | a developer, from a tester's lead |
+| [Sifting goes by each node's past, and makes two rosters of one text](sifting-goes-by-a-nodes-past.md) | a tester of the fixes, before they were released |
 | [The simplex chain takes an unreadable `progress` file for genesis](simplex-takes-unreadable-progress-for-genesis.md) | a tester of the clients and connectors |
 | [The simplex example votes before its store has the block](simplex-votes-before-it-syncs.md) | a tester |
+| [SL2. A far node with no shortage needs over 70 s for the newest 64 blocks](sl2-far-node-misses-catch-up.md) | an outside tester of 0.6.0, on real processes |
 | [A slow downlink that one block has filled is flooded by the next](slow-downlink-is-flooded-again.md) | the stored baseline, when seeds 1 and 5 of `uneven-bandwidth` came to break `polite` |
 | [Two small leads: a dry run that passes, and offload that stays on](small-leads-of-the-clients.md) | outside testers, by reading |
 | [Many small producers can erase the nodes that have no host](small-producers-lead-relays.md) | reading, once the witnesses had stakes |
 | [A sole witness proves a skip over a height that it has closed](sole-witness-proves-a-closed-skip.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
 | [A producer that is the only witness stays busy](sole-witness-stays-busy.md) | [the mixes of rosters](../roster-mixes.md), in one of 5,000 seeds |
+| [Producers whose only witness is the public member no longer start](sound-lists-are-refused.md) | a tester of the fixes, before they were released |
 | [SR1. A start's objection ends without consent](sr1-objection-ends-without-consent.md) | a tester of the fixes to the store and rosters |
 | [SR2. After a cured leap, a restart unguards accepted blocks](sr2-cured-leap-unguards-accepted-blocks.md) | a tester of the fixes to the store and rosters |
 | [SR3. A restart deletes an accepted block without consent](sr3-restart-deletes-an-accepted-block.md) | a tester of the fixes to the store and rosters |
@@ -653,6 +812,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [TL4. Changing the token ends `client.py archive`](tl4-token-change-ends-the-archive.md) | a second tester of the fixes to the clients |
 | [A `Transport` forgets its cut-offs at a restart](transport-forgets-cut-offs.md) | a developer |
 | [A turncoat that its fellows have starved keeps its stripes](turncoat-that-was-starved-keeps-its-stripes.md) | a test whose random draws had shifted |
+| [Without epochs, two producers with different lists confirm one height twice](two-lists-confirm-one-height-twice.md) | a tester who checked a record of requests to 0.6.0 |
 | [U1 = S13. A block that came by hash first is not offered after a restart](u01-promoted-rival-is-not-recorded.md) | outside review |
 | [U5. A judging client that was away for some minutes gets next to no blocks](u05-judge-that-was-away-starves.md) | outside review |
 | [U6. Many fetches by hash at once starve each other](u06-many-fetches-starve-each-other.md) | outside review |
@@ -681,11 +841,18 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [U37. A repeated `PUT` of a block that the witnesses have pruned says `unconfirmed` for ever](u37-pruned-block-stays-unconfirmed.md) | a tester of the clients |
 | [U38. Beside one lying neighbour, heights outside the chain say `fetching`](u38-liar-keeps-a-height-fetching.md) | a tester of the clients |
 | [A change is made in spite of an unknown option](unknown-options-are-ignored.md) | the outside tester of other projects' faults |
+| [Listed hidden witnesses that the producer does not pin are never asked](unpinned-witnesses-are-never-asked.md) | a tester who checked a record of requests to 0.6.0 |
 | [A node that loses files just after its start is ready without them](unread-file-vanishes.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [The documents do not say that an unread stream is closed](unread-stream-is-closed-unsaid.md) | a developer |
 | [An unreadable file `skips` stops the start](unreadable-skips-stop-the-start.md) | an audit of the promises |
 | [A block that never reached the log is answered with `in_doubt`](unsigned-block-is-in-doubt.md) | `nodes_whose_logs_are_replaced_by_copies_confirm_nothing`, which failed once in seven runs |
 | [Unused rounds fire `RhizomeGap` for ever](unused-rounds-fire-the-alert.md) | a tester of real hosts' faults |
+| [UP1. Going back a release forgets a begun stream](up1-going-back-forgets-a-begun-stream.md) | an outside tester of 0.6.0, on real processes |
+| [UP10. A producer that loads wider generators first gets no confirmation](up10-wider-generators-stall-the-first-producer.md) | an outside tester of 0.6.0 |
+| [UP2. The upgrade from 0.5.0 turns one roster into two, and the chain halts](up2-upgrade-splits-a-roster.md) | an outside tester of 0.6.0 |
+| [UP3. A switch of format that going back had hidden strikes at the next upgrade](up3-hidden-switch-of-format-comes-back.md) | an outside tester of 0.6.0, on real processes |
+| [UP4. A producer whose disk is replaced abandons confirmed blocks](up4-replaced-disk-abandons-confirmed-blocks.md) | an outside tester of 0.6.0, on real processes |
+| [UP5. A switch of format is accepted although the witnesses or the signer cannot read it](up5-switch-of-format-ignores-who-must-read-it.md) | an outside tester of 0.6.0, on real processes |
 | [V1. After `cancel`, one lost packet keeps the block coming](v01-cancelled-block-keeps-coming.md) | a tester of the promises |
 | [V3. Beside one lying neighbour, a height that was skipped says `fetching` until it is pruned](v03-liar-keeps-a-height-fetching.md) | a tester of the promises |
 | [V4. A chain that begins above height 1 reports a gap below its first block](v04-gap-below-the-first-block.md) | a tester of the promises |
@@ -696,6 +863,8 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [W4. A hidden producer's `publish_copies` is capped at the number of its sentries](w04-hidden-producer-caps-its-copies.md) | a tester of the witnesses |
 | [A sought block that has waited its turn takes a detour](waiting-block-takes-a-detour.md) | a test whose random draws had shifted |
 | [`rhizome watch` skips blocks if its stream breaks before the first event](watch-skips-blocks-before-its-first-event.md) | a tester of the clients and connectors |
+| [WE2. With no public member, a successor's lost disk stops the network](we2-emptied-successor-stops-a-hidden-network.md) | an outside tester of 0.6.0 |
+| [WE3. Without epochs, a false 404 with under a third of the witnesses faulty](we3-majority-without-epochs-denies-a-block.md) | an outside tester of 0.6.0 |
 | [With a wide horizon, a node that has missed 300 blocks deadlocks with its host](wide-horizon-deadlocks-with-a-host.md) | a tester |
 | [A producer that has no record of a 201 answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [A witness that moved on alone was never ready again](witness-moves-to-an-abandoned-epoch.md) | a simulated change of stake that was undone within 30 ms |
@@ -712,6 +881,7 @@ Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of it
 | [Y3. Four neighbours take all of a node's places for relays by hash](y03-four-neighbours-take-all-relays.md) | a tester of the link and the rations |
 | [Y4. Valid manifests of a neighbour's own blocks can take a core](y04-manifests-of-relayed-blocks-take-a-core.md) | a tester of the link and the rations |
 | [Y5. With a horizon over 64, a node keeps more than 64 early blocks](y05-wide-horizon-keeps-more-early-blocks.md) | a tester of the link and the rations |
+| [Young blocks that are not entered find no place in the window](young-blocks-find-no-place-in-the-window.md) | seed 8 of the histories with a fast chain, once [the list of owed blocks](../owed-blocks.md) had reshuffled them (simulated) |
 | [Z1 = LD2. Witnesses that return after a refounding confirm a height again](z1-returned-witnesses-revive-their-epoch.md) | the outside tester of the operator's tools, and the outside tester of the leads |
 | [Z10. A confirmed block gets 409 after a refounding](z10-confirmed-block-refused-after-a-refounding.md) | the outside tester of the operator's tools |
 | [Z11. A node keeps twice the most that `config check` prints](z11-node-keeps-more-than-config-check-says.md) | the outside tester of the operator's tools |
