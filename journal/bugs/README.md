@@ -46,6 +46,7 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | A producer with a remote signer [says `outdated` only once its next block is due](up6-signer-hides-that-a-producer-is-outdated.md). | Give the word after every lost disk. |
 | Among thousands, [`rhizome network` shows an old roster, release or address for minutes](up11-reports-are-late-among-thousands.md), and a move after many restarts is followed as late. | Wait five minutes. |
 | A rotten file [goes unseen for up to 25 minutes](jn13-rotten-large-file-goes-unseen.md) in a window of 1 GiB, unless it is read. | |
+| By a reading of the code, an open follower [may take the word of witnesses from before a refounding](jn18-attestations-name-no-epoch.md) if the same set is wished for again. | Give every returning node the new roster. |
 | On a sparse chain, the pruning of over 4,096 blocks [voids the last cursor](cr8-pruning-voids-a-fresh-cursor.md). | Read on without a cursor, and skip what you have. |
 
 ### Stalls

@@ -62,16 +62,31 @@ fn a_producer_that_was_running_when_it_was_cut_off_still_sends_to_its_own_side()
     assert_eq!([net.get(1, 1), net.get(2, 1)], ["200"; 2]);
 }
 
+/// After three blocks all lose their disks but one witness, which is no neighbour of the producer and hears only messages.
+fn wipe_all_but_a_far_witness(net: &mut Net) {
+    chain(net, 1..=3, 500, &[]);
+    let far = (1..40).find(|node| !net.neighbours(0).contains(node)).unwrap();
+    (0..40).filter(|&node| node != far).for_each(|node| net.wipe(node));
+    net.nodes[far].filter = Some(Box::new(|frame| matches!(frame, Frame::Message(_))));
+    (0..40).filter(|&node| node != far).for_each(|node| net.start(node));
+}
+
+#[test]
+fn a_wiped_producer_signs_nothing_again_while_emptied_witnesses_wait_for_the_last() {
+    let mut net = running(40);
+    wipe_all_but_a_far_witness(&mut net);
+    assert!(!net.run_until(10_000, |net| net.is_ready(0)));
+    for height in 2..=3 {
+        assert!(net.publish(0, height, bytes(height, 1000, 1)).is_err());
+    }
+}
+
 #[test]
 fn a_wiped_producer_learns_its_highest_header_from_one_witness_that_is_no_neighbour() {
     let mut net = running(40);
     // With records beside their keys, the emptied witnesses would wait for the last one's names.
     net.nodes.iter_mut().for_each(|node| node.has_writable_key = false);
-    chain(&mut net, 1..=3, 500, &[]);
-    let far = (1..40).find(|node| !net.neighbours(0).contains(node)).unwrap();
-    (0..40).filter(|&node| node != far).for_each(|node| net.wipe(node));
-    net.nodes[far].filter = Some(Box::new(|frame| matches!(frame, Frame::Message(_))));
-    (0..40).filter(|&node| node != far).for_each(|node| net.start(node));
+    wipe_all_but_a_far_witness(&mut net);
     assert!(net.run_until(10_000, |net| net.is_ready(0)));
     assert_eq!(net.publish(0, 2, bytes(2, 1000, 1)).unwrap_err(), "TooOld");
     assert!(net.publish(0, 3, bytes(3, 1000, 1)).unwrap_err().starts_with("Taken"));

@@ -37,6 +37,9 @@ pub fn assert_event_described(name: &str, data: &str) {
     assert_fits(&serde_json::from_str(data).unwrap(), schema, name);
 }
 
+/// What the last release lacks. `rolling.rs` may run it.
+const NEW_FIELDS: &[&str] = &["position_note", "young_limit"];
+
 fn resolve(value: &Value) -> &Value {
     value["$ref"].as_str().map_or(value, |to| DESCRIPTION.pointer(&to[1..]).unwrap())
 }
@@ -59,10 +62,10 @@ fn assert_fits(value: &Value, schema: &Value, what: &str) {
     };
     let kind = &schema["type"];
     assert!(is(kind) || list(kind).any(is), "{what}: openapi.json has {kind} for {value}");
-    // The last release, which `rolling.rs` may run, lacks the newer fields.
-    let is_complete = !value.is_null() && std::env::var_os("RHIZOME_PREVIOUS").is_none();
-    for name in list(&schema["required"]).filter(|_| is_complete) {
-        assert!(value.get(name.as_str().unwrap()).is_some(), "{what} lacks {name}");
+    for name in list(&schema["required"]).filter(|_| !value.is_null()) {
+        let name = name.as_str().unwrap();
+        let may_lack = NEW_FIELDS.contains(&name) && std::env::var_os("RHIZOME_PREVIOUS").is_some();
+        assert!(value.get(name).is_some() || may_lack, "{what} lacks {name}");
     }
     for (name, field) in value.as_object().into_iter().flatten() {
         let described = schema["properties"].get(name).unwrap_or(&schema["additionalProperties"]);
