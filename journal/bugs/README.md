@@ -16,7 +16,7 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | A follower [gets gaps if its pins refuse over a block a second](mb8-follower-lacks-older-refused-blocks.md), and may for refused blocks below the newest 64 if the chain skips heights. | Pin a member that has no judge. |
 | On a fast chain, a node that is short of CPU has had gaps [after a lost disk](cp4-starved-follower-gives-up-blocks.md), [a pause](cp3-links-time-out-in-own-socket.md) or [hiccups](me3-hiccups-slow-down-catch-up.md). Keeping blocks by time cured that in the simulator, and is untried on real processes. | Give it cores of its own, and raise `retain_seconds`. |
 | A producer can [let a `PUT` overtake a lower one that got `busy`](refused-put-is-overtaken.md), whose height then stays empty. | Wait for a 202 under `?confirm=false` before the next. |
-| [A confirmed block may be forgotten](b11-upgrade-without-directories.md) if a quorum start with empty directories, and their keys' folders are read-only, as in the shipped unit and container, or lost. | Keep the directories, and put the `genesis` line in the roster. |
+| [A confirmed block may be forgotten](b11-upgrade-without-directories.md) if a quorum start with empty directories, and their keys' folders are read-only, as in the shipped unit and container, or lost, or the network has under two public members. | Keep the directories, and put the `genesis` line in the roster. |
 | Under a clock with several heights to a slot, a hostile producer that fills the limits of young blocks [pushes confirmed blocks out early](jn2-unused-rounds-push-out-confirmed-blocks.md). With `retain_seconds = 0` it need not fill them. | Use a judge. |
 | Beside witnesses of 0.6.0, a short cut can get [a block's only copy marked as spare](sp1-only-copy-is-marked-spare.md) under a short window. | Upgrade the witnesses. |
 | With over about 128 `PUT`s under way, [one stall leaves hundreds of heights empty](dp5-repeated-put-finds-no-room.md). | Keep at most 64 under way. |
@@ -133,7 +133,7 @@ None of these loses a block.
 |---|---|
 | `on-time`, `recovers` | [By up to half a second when delays rise by 100 ms under load](rising-delay-cuts-the-downlink.md), [in bursts that lose most packets](n02-partial-bursts-cut-the-rate.md), [by seconds, on a few seeds, if most relays are slow](n04-slow-relays-make-others-late.md), [just after lines change](n05-block-after-a-change-of-lines-is-late.md), [for the backlog after a pause](k07-backlog-after-a-pause-is-late.md), [beside BBR on a shared path or a lossy line of up to 500 Mbit/s](bbr-flow-starves-a-producer.md), [when many first hops fail](late-behind-failed-first-hops.md), [on a very slow disk or a card that loses long runs](b174-slow-disks-and-long-runs.md), [by seconds while positions stand still or a restarted producer lacks witnesses](late-mixes-of-the-sixth-edition.md), [in a few other fault mixes](b164-fresh-fault-mixes-are-late.md), and [on machines that are short of CPU](late-on-busy-machines.md). |
 | `lean` | [When delays wander](k05-wandering-delays-break-lean.md), slightly [in partial bursts](n06-partial-bursts-break-lean.md) and beside BBR, [when blocks are rare](n10-rare-blocks-break-lean.md), and [in a few untraced settings](b100-other-breaches-of-lean.md). |
-| `stable` | [Overloaded lines](p09-overloaded-lines-carry-too-little.md) may carry under half of what they could if the loss comes in bursts. [A slow node](n01-slow-node-delivers-nothing.md) may use under 80 % of its line. |
+| `stable` | [Overloaded lines](p09-overloaded-lines-carry-too-little.md) may carry under half of what they could if the loss comes in bursts. |
 | `polite` | [Policers and narrow shared lines](n08-policers-are-flooded.md) drop 15 % or more, [above all under a load with no pauses](n09-random-loss-is-believed-for-ever.md). Set `uplink_mbit` and `downlink_mbit`. Beside BBR a node's own queue drops two thirds. [A narrow open follower that restarts](restarted-open-followers-are-flooded.md) can drop over half. |
 | Others | A block that its producer cancels in flight [can go on](na4-cancelled-block-goes-on-from-its-producer.md). [Some profiles miss their aims](b115-profiles-miss-their-aims.md). Withholders can [add half to a short block's time](withholders-stay-in-small-forests.md). After an outage a producer may [send over three times its blocks](k08-cut-off-producer-is-not-busy.md). A node may [serve an old block to more than twelve peers](k09-more-than-twelve-peers.md). [`downlink_mbit` is exceeded](v02-ceiling-is-exceeded-when-loss-ends.md) for a second when loss ends. Beside BBR on 500 Mbit/s or less a producer takes 0.4 cores. A reload [needs no `--disown` for a block that is still being signed](op5-reload-misses-the-block-being-signed.md). [The lab's checker](k13-checker-passes-breaches.md) only warns of late blocks in the 6 s after a line has healed. |
 
@@ -145,7 +145,7 @@ Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z th
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each.
 Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality, UP upgrades, OF open followers, RE and MN large networks, RS judges and signers, PU other projects' bugs, LE the Rust interfaces, JN what the journal admitted. Findings that are one bug share a file.
 
-## Open (76)
+## Open (78)
 
 | Bug | Found by |
 |---|---|
@@ -174,6 +174,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [DK6. A clock that is 4.5 s behind makes a node late on a fast chain](dk6-slow-clock-makes-a-node-late.md) | an outside tester of 0.6.0, on real processes |
 | [DP5. With over about 128 `PUT`s under way, one stall leaves hundreds of heights empty](dp5-repeated-put-finds-no-room.md) | an outside tester of 0.6.0 |
 | [DP7. An upload that can only get 410 holds up the next block](dp7-doomed-upload-holds-up-the-next-block.md) | an outside tester of 0.6.0 |
+| [`rhizome format` names a format that the producer does not write](fallback-of-format-is-not-shown.md) | a tester of [UP5](up5-switch-of-format-ignores-who-must-read-it.md)'s fix, once, on real processes with the build of `scripts/next-release.sh` |
 | [A large block from a far holder takes over 3 s by hash](far-large-block-is-late-by-hash.md) | measuring the fix of [C21](c21-false-offers-hide-a-holder.md) |
 | [A follower stays unready for blocks below its only pin's window](follower-lacks-what-its-pin-inherited.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [G6. After a handover, an emptied witness with over two thirds never returns](g6-large-witness-never-returns.md) | the outside tester of quorums |
@@ -192,6 +193,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [LE6. Two nodes that are cut off together take their absence for a leap](le6-shared-cut-passes-for-a-leap.md) | an outside tester of 0.6.0, on real processes |
 | [Blocks pile up behind a hidden producer's only sentry](lone-sentry-falls-behind.md) | a test whose random draws had shifted |
 | [After all witnesses have lost a disputed block, nodes stay on the loser's header](losers-header-outlasts-lost-copies.md) | a second reader, from an assertion that had been taken out of a test |
+| [A member that goes back after a switch of format can miss a block](member-that-goes-back-meets-one-newer-block.md) | a tester of [UP3](up3-hidden-switch-of-format-comes-back.md)'s fix, in 2 runs of 2 on real processes with the build of `scripts/next-release.sh`, and with no control |
 | [A roster that was put is dropped in silence if its file is missing, although its mirror is sound](missing-roster-ignores-its-mirror.md) | an outside tester of 0.6.0 |
 | [MN4. A reload, and a handover, make sound nodes unready](mn4-reload-makes-sound-nodes-unready.md) | an outside tester of 0.6.0, on real processes |
 | [N9. A node that is never idle believes in random loss for ever](n09-random-loss-is-believed-for-ever.md) | outside review |
@@ -267,7 +269,6 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [MC6. After an upgrade, a disowning start marks confirmed blocks as abandoned](mc6-confirmed-blocks-are-marked-abandoned.md) | a tester of the operator's tools |
 | [ME3. A node with hiccups catches up more slowly, and can get gaps](me3-hiccups-slow-down-catch-up.md) | a tester of [CP2](cp2-catch-up-starves-live-blocks.md)'s fix |
 | [MN2. A block is announced as `delivered`, and is 410 a moment later](mn2-announced-block-is-pruned-at-once.md) | an outside tester of 0.6.0, on real processes |
-| [N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come](n01-slow-node-delivers-nothing.md) | outside review |
 | [N2 and K6. Bursts that lose most packets, but not all, cut the rate and make blocks late](n02-partial-bursts-cut-the-rate.md) | outside review |
 | [N4. A majority of slow relays makes the nodes on good lines late](n04-slow-relays-make-others-late.md) | outside review |
 | [N5 and P10. The first blocks after lines change are late](n05-block-after-a-change-of-lines-is-late.md) | outside review |
@@ -278,6 +279,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [OF9. A stranger's lossy line degrades a validator](of9-strangers-line-degrades-a-validator.md) | an outside tester of 0.6.0 |
 | [OP5. A reload during a signature stops the chain one window later](op5-reload-misses-the-block-being-signed.md) | an outside tester of the operator's tools |
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
+| [QU1. A quota that was lifted makes gaps, and shortens the tail for half an hour](qu1-lifted-quota-shortens-the-tail.md) | an outside tester of the fix of [PU4](pu4-young-blocks-use-up-the-inodes.md), on real processes |
 | [RC7. Messages between hidden members get 202 and never arrive](rc7-messages-between-hidden-members.md) | the outside tester of the record of requests |
 | [A hidden member notices late that its sentry has restarted](restarted-sentry-is-noticed-late.md) | a test of votes while nodes restart |
 | [A delay that rises under load is taken for a queue, and blocks take up to 22 s](rising-delay-cuts-the-downlink.md) | a tester of the promises, and traced by a tester of the fix of [K5](k05-wandering-delays-break-lean.md) |
@@ -308,7 +310,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 
-## Fixed (583)
+## Fixed (585)
 
 | Bug | Found by |
 |---|---|
@@ -611,6 +613,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [ME1, ME2. Spare fragments exceed `downlink_mbit`, and flood a narrow line](me1-spare-fragments-escape-the-limits.md) | a tester of [J7](j7-narrow-path-among-jumbo-frames.md)'s fix |
 | [A sentry's metrics show a hidden validator's address](metrics-show-a-hidden-address.md) | an outside tester who played the operators |
 | [A migration drops the blocks of 0.1.0](migration-drops-blocks.md) | reading |
+| [N1 = K3 = P7. A node whose line is too slow delivers nothing while blocks come](n01-slow-node-delivers-nothing.md) | outside review |
 | [N3. One TCP flow beside the producer wears its rate down](n03-tcp-flow-wears-the-rate-down.md) | outside review |
 | [N7. With one neighbour the producer sends all its reserve parity](n07-sole-neighbour-gets-all-parity.md) | outside review |
 | [N12. After a deep dip a producer rations its honest neighbours](n12-dip-rations-honest-neighbours.md) | outside review |
@@ -867,6 +870,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [WE2. With no public member, a successor's lost disk stops the network](we2-emptied-successor-stops-a-hidden-network.md) | an outside tester of 0.6.0 |
 | [WE3. Without epochs, a false 404 with under a third of the witnesses faulty](we3-majority-without-epochs-denies-a-block.md) | an outside tester of 0.6.0 |
 | [With a wide horizon, a node that has missed 300 blocks deadlocks with its host](wide-horizon-deadlocks-with-a-host.md) | a tester |
+| [Neighbours prune the tail of a node that is still fetching its window](window-outlasts-the-patience.md) | a tester of this round's fixes, who had it from reading, and a simulated test |
 | [A producer that has no record of a 201 answers confirmed bytes with 409](wiped-producer-refuses-confirmed-bytes.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [A witness that moved on alone was never ready again](witness-moves-to-an-abandoned-epoch.md) | a simulated change of stake that was undone within 30 ms |
 | [WT1. Backups that are restored one by one give a height two confirmed blocks](wt1-restored-witnesses-vouch-for-the-loser.md) | a tester of the fixes to the witnesses |
