@@ -55,6 +55,8 @@ pub(super) const FLOOR: f64 = 4e6;
 const FAIR_SHARE: f64 = 0.5;
 /// Random loss leaves at least this share of the packets: a little under what is promised.
 const LEAST_RANDOM_SURVIVAL: f64 = 0.65;
+/// A downlink that is offered under this share of its rate, and of the first guess, has no load to speak of.
+const UNLOADED: f64 = 0.05;
 /// The most congested samples that a limit remembers.
 const MAX_STRAINS: usize = 32;
 
@@ -557,7 +559,13 @@ impl Limit {
             && !is_dropping
             && evidence.survival > 1.0 - 2.0 * DROPS
             && !evidence.queue_exceeds(LONG_QUEUE);
-        if is_slight || capacity >= (1.0 - FIRST_STEP) * self.rate.min(sample.limit) {
+        // The stragglers of a block fill no downlink. If they are delayed and not dropped, the delay has risen.
+        let is_unloaded = !self.policy.is_paced
+            && !self.policy.is_shared
+            && !is_dropping
+            && sample.offered < UNLOADED * self.rate.min(FIRST_GUESS);
+        if is_slight || is_unloaded || capacity >= (1.0 - FIRST_STEP) * self.rate.min(sample.limit)
+        {
             return Effect::Congested;
         }
         (self.uncut, self.lapses_at) = ((self.uncut(), now + LAPSE), now + LAPSE);
