@@ -16,13 +16,14 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | A follower [gets gaps if its pins refuse over a block a second](mb8-follower-lacks-older-refused-blocks.md), and may for refused blocks below the newest 64 if the chain skips heights. | Pin a member that has no judge. |
 | On a fast chain, a node that is short of CPU has had gaps [after a lost disk](cp4-starved-follower-gives-up-blocks.md), [a pause](cp3-links-time-out-in-own-socket.md) or [hiccups](me3-hiccups-slow-down-catch-up.md). Keeping blocks by time cured that in the simulator, and is untried on real processes. | Give it cores of its own, and raise `retain_seconds`. |
 | A producer can [let a `PUT` overtake a lower one that got `busy`](refused-put-is-overtaken.md), whose height then stays empty. | Wait for a 202 under `?confirm=false` before the next. |
-| [A confirmed block may be forgotten](b11-upgrade-without-directories.md) if a quorum start with empty directories, and their keys' folders are read-only, as in the shipped unit and container, or lost, or the network has under two public members. | Keep the directories, and put the `genesis` line in the roster. |
+| [A confirmed block may be forgotten](b11-upgrade-without-directories.md) if a quorum start with empty directories, and their keys' folders are read-only, as in the shipped unit and container, or lost. | Keep the directories, and put the `genesis` line in the roster. |
 | Under a clock with several heights to a slot, a hostile producer that fills the limits of young blocks [pushes confirmed blocks out early](jn2-unused-rounds-push-out-confirmed-blocks.md). With `retain_seconds = 0` it need not fill them. | Use a judge. |
 | Beside witnesses of 0.6.0, a short cut can get [a block's only copy marked as spare](sp1-only-copy-is-marked-spare.md) under a short window. | Upgrade the witnesses. |
 | With over about 128 `PUT`s under way, [one stall leaves hundreds of heights empty](dp5-repeated-put-finds-no-room.md). | Keep at most 64 under way. |
 | [A signer that restarts under a fast chain](rs5-signers-outage-leaves-heights-empty.md) leaves heights empty. | Wait for a 202 under `?confirm=false` before the next. |
 | [After a cured leap](rs6-cured-leap-lets-puts-overtake.md), overlapping `PUT`s overtake each other. | Restart the producer. |
 | With `retain_seconds = 0`, or young blocks at a limit, a late block [can be 410 just after it is announced](mn2-announced-block-is-pruned-at-once.md). | Treat that as a gap. |
+| After a quota has refused writes for a minute, a node [keeps fewer young blocks for half an hour](qu1-lifted-quota-shortens-the-tail.md), even if the quota is lifted. | Restart the node. |
 
 ### Wrong answers
 
@@ -83,6 +84,8 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | Where seats are drawn, [over two thirds of the stake can be no quorum](re4-seventy-percent-of-the-stake-is-no-quorum.md). | Keep over four fifths up, or list the witnesses. |
 | [`config check` takes minutes](re6-config-check-takes-minutes.md) for 1,000 producers with lists of witnesses and many terms. | Wait. A start is not slow. |
 | After a producer's restart, [bytes that had their 201 get 503 while the quorum is away](cr9-confirmed-block-is-unconfirmed-again.md). | Put them again later. |
+| `rhizome format` [names the planned format](fallback-of-format-is-not-shown.md) while the producer keeps to an older one. | Upgrade the signer and the members. |
+| A member that goes back after a switch of format [can miss a block](member-that-goes-back-meets-one-newer-block.md), and stays unready. | Switch the producers back first. |
 
 ### Blocks that do not come, or come slowly
 

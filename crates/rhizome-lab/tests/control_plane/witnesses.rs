@@ -65,7 +65,7 @@ fn a_producer_that_was_running_when_it_was_cut_off_still_sends_to_its_own_side()
 /// After three blocks all lose their disks but one witness, which is no neighbour of the producer and hears only messages.
 fn wipe_all_but_a_far_witness(net: &mut Net) {
     chain(net, 1..=3, 500, &[]);
-    let far = (1..40).find(|node| !net.neighbours(0).contains(node)).unwrap();
+    let far = (1..40).find(|node| !net.neighbours(0).contains(node)).expect("a far witness");
     (0..40).filter(|&node| node != far).for_each(|node| net.wipe(node));
     net.nodes[far].filter = Some(Box::new(|frame| matches!(frame, Frame::Message(_))));
     (0..40).filter(|&node| node != far).for_each(|node| net.start(node));
