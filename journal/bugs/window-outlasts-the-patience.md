@@ -1,8 +1,8 @@
 # Neighbours prune the tail of a node that is still fetching its window
 
-**Status:** fixed. **Found by:** a tester of this round's fixes, who had it from reading, and a simulated test.
+**Status:** fixed. **Found by:** a tester of this round's fixes, on real processes.
 
-**How it showed.** A node with 1 Mbit/s returned after 110 s, and had missed 220 blocks of 100 kB. It gained blocks all the time, and yet 51 never came (simulated). The tester's first run on real processes, with 6 Mbit/s, lost none.
+**How it showed.** A node with 4 Mbit/s returned after 110 s, and had missed 220 blocks of 500 kB. It gained blocks all the time, and yet 53 or 54 got 410 everywhere (2 of 2 runs). With the fix it had them all after 300 s (one run).
 
 **Cause.** Two fixes met. [The window now goes before the tail](cr5-returning-witness-fetches-the-tail-first.md), and holders [wait a minute](../how-long-blocks-stay.md) for a neighbour to gain the oldest block that it lacks. On a slow line the window takes longer.
 
