@@ -117,11 +117,21 @@ fn they_are_through_kills_pauses_and_a_partition_together() {
     assert_on_time("storm");
 }
 
-/// Without the switch these machines send up to 0.6 blocks, and the slowest takes 13 s for its usual block.
+/// Without the switch these machines send up to 0.6 blocks, and the slowest takes 13 s for its usual block. One run's figure
+/// varies from 4.3 to 7.8 s, so three are averaged. On seeds 2 and 4 that machine keeps up, which would flatter the mean.
 #[test]
 #[ignore = "takes minutes of CPU time; .ci/run includes it"]
 fn slow_machines_stop_relaying_hold_nobody_up_and_finish_one_block_after_another() {
-    let (plan, run) = play(&file("stolen"));
+    let usual = std::thread::scope(|scope| {
+        let runs = [1, 3, 5].map(|seed| scope.spawn(move || usual_block_of_the_slowest(seed)));
+        runs.map(|run| run.join().expect("a run that keeps the bounds"))
+    });
+    assert!((usual.iter().sum::<Duration>() / 3).as_secs_f64() < 6.5, "{usual:?}");
+}
+
+/// Asserts the bounds that each run must keep, and gives the median block's time at the slowest machine.
+fn usual_block_of_the_slowest(seed: u64) -> Duration {
+    let (plan, run) = play(&Scenario { seed, ..file("stolen") });
     let stolen_at = |node| {
         let machine = plan.machines.iter().find(|machine| machine.nodes.contains(&node));
         machine.map(|machine| machine.stolen)
@@ -137,8 +147,8 @@ fn slow_machines_stop_relaying_hold_nobody_up_and_finish_one_block_after_another
     let sent = quantile(settled(0.3, 1.0).map(|row| row.used.sent_bytes), 0.9);
     assert!(sent < 2 << 20, "{sent} bytes for a block");
     assert!(took(0.0, 0.0, 0.95).as_secs_f64() < 1.5, "{:?}", took(0.0, 0.0, 0.95));
-    assert!(took(0.7, 1.0, 0.5).as_secs_f64() < 7.0, "{:?}", took(0.7, 1.0, 0.5));
     assert!(took(0.0, 1.0, 1.0) < Duration::MAX, "a block never came");
+    took(0.7, 1.0, 0.5)
 }
 
 /// Without the switch they take 1.3 times as long, and are signed no sooner.
