@@ -129,6 +129,17 @@ fn slow_machines_stop_relaying_hold_nobody_up_and_finish_one_block_after_another
     assert!((usual.iter().sum::<Duration>() / 3).as_secs_f64() < 6.5, "{usual:?}");
 }
 
+/// See `journal/bugs/slowest-machine-takes-over-seven-seconds.md`.
+#[test]
+#[ignore = "takes minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "for its usual block")]
+fn the_slowest_machine_takes_under_seven_seconds_on_every_seed() {
+    for seed in 1..=20 {
+        let usual = usual_block_of_the_slowest(seed);
+        assert!(usual.as_secs_f64() < 7.0, "seed {seed}: {usual:?} for its usual block");
+    }
+}
+
 /// Asserts the bounds that each run must keep, and gives the median block's time at the slowest machine.
 fn usual_block_of_the_slowest(seed: u64) -> Duration {
     let (plan, run) = play(&Scenario { seed, ..file("stolen") });
