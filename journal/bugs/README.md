@@ -86,6 +86,7 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | After a producer's restart, [bytes that had their 201 get 503 while the quorum is away](cr9-confirmed-block-is-unconfirmed-again.md). | Put them again later. |
 | `rhizome format` [names the planned format](fallback-of-format-is-not-shown.md) while the producer keeps to an older one. | Upgrade the signer and the members. |
 | A member that goes back after a switch of format [can miss a block](member-that-goes-back-meets-one-newer-block.md), and stays unready. | Switch the producers back first. |
+| Under the host's finality, a chain with no block at its first height [is unready until its 64th block](hf3-one-block-readies-lost-disks.md) if a member is down and over two thirds have new disks. | Start the absent member, or let the hosts go on. |
 
 ### Blocks that do not come, or come slowly
 
@@ -313,7 +314,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 
-## Fixed (585)
+## Fixed (586)
 
 | Bug | Found by |
 |---|---|
@@ -780,6 +781,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [`status` of a new network blames lost links](status-blames-lost-links.md) | a tester of the operator's tools |
 | [`status` says "ready and healthy" while 201s have stopped](status-hides-absent-witnesses.md) | a tester who replaced validators |
 | [Heights that never had a block are gaps after a producer's restart, or beside one unprovable skip](storm-gives-needless-gaps.md) | the audit |
+| [A delay that begins to wander cuts an idle downlink to a tenth](stragglers-cut-a-downlink.md) | CI, once other changes had reshuffled the simulator's seeds |
 | [T1. Two producers both get a 201 at one height](t01-two-producers-confirm-one-height.md) | a tester of the core |
 | [T2. Blocks of a standby, or a forgotten block, pass with no `gap`](t02-silent-gap-after-a-standby.md) | testers of the promises, the core and the clients |
 | [T3. Once a successor is announced, skipped heights are gaps and say `fetching`](t03-announced-key-gives-false-gaps.md) | testers of the core and the clients |
