@@ -232,7 +232,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 | [VT1 and MN1. The votes that a leader gets hold its own block up for seconds](vt1-votes-hold-up-the-leaders-block.md) | an outside tester of 0.6.0, on real processes |
 
-## Partly fixed (61)
+## Partly fixed (62)
 
 | Bug | Found by |
 |---|---|
@@ -257,6 +257,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [E2. A hostile producer's block that most neighbours hold keeps a node unready](e02-hostile-blocks-keep-a-node-unready.md) | the sixth edition of the fault mixes |
 | [F4. Requests for hashes that nobody has delay a block that a neighbour holds](f04-absent-hashes-delay-a-block.md) | a tester of fetching |
 | [On a fast line, a node that is short of CPU gets a block only when the load ends](fast-line-outruns-a-slow-node.md) | `scripts/relays.py`, once it kept ten blocks on their way |
+| [HF3. One block makes an island of lost disks ready](hf3-one-block-readies-lost-disks.md) | an outside tester of 0.6.0 |
 | [J4. Among judges, streamed blocks break `lean`](j4-streams-among-judges-break-lean.md) | the outside tester of the data path |
 | [JN2. Under a clock, rounds that never began push confirmed blocks out](jn2-unused-rounds-push-out-confirmed-blocks.md) | a reader of the journal, and then an outside tester of 0.6.0 on real processes |
 | [JN9. Under the host's finality, empty disks are ready with no block](jn9-empty-disks-are-ready.md) | an outside tester of 0.6.0 |
@@ -314,7 +315,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 
-## Fixed (586)
+## Fixed (585)
 
 | Bug | Found by |
 |---|---|
@@ -489,7 +490,6 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [HF1. A returning node deadlocks with a host that learns its leaders from the chain](hf1-returning-node-deadlocks-on-leaders.md) | an outside tester of 0.6.0, on real processes |
 | [HF10. Retired validators that stop keep all the others unready](hf10-retired-producers-keep-all-unready.md) | an outside tester of 0.6.0 |
 | [HF2. A returning node deadlocks with a host that learns the next roster from the chain](hf2-returning-node-deadlocks-on-a-roster.md) | an outside tester of 0.6.0, on real processes |
-| [HF3. One block makes an island of lost disks ready](hf3-one-block-readies-lost-disks.md) | an outside tester of 0.6.0 |
 | [HF4. A follower is ready with no block while its pins have no position](hf4-follower-is-ready-on-an-untold-island.md) | an outside tester of 0.6.0 |
 | [HF5. With no public member, the small side of a partition is ready](hf5-small-side-of-hidden-members-is-ready.md) | an outside tester of 0.6.0 |
 | [HF6. One well-formed entry has a whole sifted roster refused](hf6-one-entry-stops-a-sifted-roster.md) | an outside tester of 0.6.0 |

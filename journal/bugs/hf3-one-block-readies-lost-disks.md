@@ -1,6 +1,6 @@
 # HF3. One block makes an island of lost disks ready
 
-**Status:** fixed. **Found by:** an outside tester of 0.6.0.
+**Status:** partly fixed. **Found by:** an outside tester of 0.6.0.
 
 **How it showed.** Under the host's finality, five of seven lost their disks and were cut off from the others. One new block made them all ready, without the 40 before it. Real processes, 3 runs of 3.
 
@@ -13,4 +13,4 @@
 **What the first fix broke.** On a chain of under 64 blocks, newcomers or a replaced disk could leave the proven members without a majority while one was down, and nobody was ready. An outside tester found that on real processes.
 The chain's first block now proves a disk too, and the proven members need only meet every quorum. The test is `newcomers_keep_a_young_chain_ready_while_a_member_is_down`.
 
-**Cost.** If a chain's first height has no block, a member is down, and under a third of the sample is proven, "ready" comes after 64 blocks in place of one. The mark is written at the start, but the first block does not wait for it.
+**Still open, and new with the fix.** If a chain's first height has no block, a member is down, and under a third of the sample is proven, "ready" comes after 64 blocks in place of one. The mark is written at the start, but the first block does not wait for it.
