@@ -6,8 +6,9 @@
 
 **Cause.** A node does not wait at a height where most of those it asks name another block than the one that it has delivered. Witnesses show thereby that its own is a loser. Pins show nothing, since each names what it has delivered.
 
-**Fix.** A node that goes by its pins keeps seeking the block that it has delivered.
+**Fix.** A node that goes by its pins keeps seeking the block that it has delivered, for as long as any pin names it.
+The first form of the fix sought it whatever the pins said, and so waited for a loser that nobody had. `stalls.rs` caught that.
 
 **Test.** `crates/rhizome-lab/tests/control_plane/lost_files.rs`.
 
-**Cost.** If such a node loses the file of a loser that nobody else has, it is unready until that height has left its newest 64.
+**Left.** If every pin that answers has the loser, the node searches once and then gives way, as in 0.6.0. It cannot tell that from having lost a loser's only copy.

@@ -316,9 +316,14 @@ impl Inquiry {
         }
         let known = entry.map(|entry| entry.header.hash()).or(gate.ignored_at(height).next());
         let first = known.or(namers.keys().next().copied())?;
-        // Pins name what they have delivered, so theirs do not show that a block whose file is lost here was a loser.
+        // Pins name what they have delivered, so no majority of them shows that a block whose file is lost here was a
+        // loser. It is sought for as long as any of them has it.
         if polls.is_second_hand() && entry.is_some_and(|entry| entry.is_delivered) {
-            return Some(Choice { hash: first, is_outvoted: false });
+            if namers.contains_key(&first) {
+                return Some(Choice { hash: first, is_outvoted: false });
+            } else if waited < SETTLE_AFTER {
+                return None;
+            }
         }
         let others = namers.iter().filter(|(hash, _)| **hash != first).flat_map(|(_, who)| who);
         let is_outvoted = polls.is_most(others.copied(), false);
