@@ -38,6 +38,17 @@ Withholders with a cover kept the p99 at 340 to 360 ms after 30 such blocks, aga
 | That, and moving all of a parent's requests at its first timeout | 275 |
 | A strike only for two of the small forest's stripes | 285 for 251, and the lossy cover took 252 |
 
+A later attempt tried five more rules, and none lowered the count. No run was traced for it.
+
+| Tried | Over 1.25 times block 3, seeds 1 to 12 | Mean p99, ms | Seeds 13 to 40 | Mean p99, ms |
+|---|--:|--:|--:|--:|
+| No change | 5 | 229 | 4 | 210 |
+| A barren parent also makes a block a test of all neighbours | 6 | 279 | | |
+| An unproven parent that has sent nothing is late as soon as a generation is due | 4 | 226 | 5 | 204 |
+| The same for any parent, while a neighbour is a suspect | 5 | 237 | | |
+| An unproven parent that has sent nothing is not waited for | 4 | 231 | | |
+| That, and the rule for due generations | | | 7 | 213 |
+
 **Cost.** Three to eight honest relays a run get a strike, since their own parent withheld a stripe. Other loads were played on two seeds each, with the strike for two stripes.
 A sole producer that fills half of its line had a p99 of 370 and 399 ms for 424 and 434, and nodes received 1.48 and 1.63 blocks for 1.58 and 1.61.
 Many proposers among 40 nodes, a tenth of them withholding, were unchanged at 344 ms, and received 1.31 for 1.30.
