@@ -109,6 +109,7 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | Messages that got 202 can be lost [just after their addressee's restart](b104-vote-is-lost-just-after-a-restart.md), or [between members that are over six relays apart](rc7-messages-between-hidden-members.md). | Repeat votes, and keep each hidden member within three pins of a public one. |
 | An archived block of over 32 MiB [does not come by hash under a lowered `max_block_size`](lowered-limit-denies-archived-blocks.md). | Raise the limit again. |
 | [A slow upload at a closed height](dp7-doomed-upload-holds-up-the-next-block.md) holds up the next block. | End such an upload. |
+| [A machine that lacks CPU](slowest-machine-takes-over-seven-seconds.md) may take over 7 s for its usual block. | Give each node the cores that the guide asks for. |
 | `stable`: [a node that lacks a fifth of the CPU](sl3-small-shortage-makes-every-block-late.md) gets about half of the blocks while the load lasts, seconds late. | Give it the cores that the guide asks for. |
 | [A clock that is over 64 slots behind](dk6-slow-clock-makes-a-node-late.md) makes its node late, even within the 5 s that are allowed. | Keep clocks within 64 slots. |
 | [A leader that is short of CPU](vt1-votes-hold-up-the-leaders-block.md) sends its block seconds late if thousands vote to it. | Give each leader two cores. |
@@ -149,7 +150,7 @@ Outside tests of 0.4.0: G confirmations, RC a record of requests, SD disks, Z th
 Later tests of it: CO the core, OP the operator's tools, CL clients. Tests of its fixes: WT and RT witnesses, DN denials, SR the store and rosters, TK and TL clients. KA to NF are later testers of 0.5.0, one pair of letters each.
 Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality, UP upgrades, OF open followers, RE and MN large networks, RS judges and signers, PU other projects' bugs, LE the Rust interfaces, JN what the journal admitted. Findings that are one bug share a file.
 
-## Open (78)
+## Open (79)
 
 | Bug | Found by |
 |---|---|
@@ -224,6 +225,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [RS6. After a cured leap, overlapping `PUT`s overtake each other](rs6-cured-leap-lets-puts-overtake.md) | an outside tester of 0.6.0 |
 | [SL3. A node that lacks a fifth of the CPU loses half of the blocks](sl3-small-shortage-makes-every-block-late.md) | an outside tester of 0.6.0, on real processes |
 | [SL4. The checker blames a node for a stall on its path](sl4-checker-blames-a-node-for-its-path.md) | an outside tester of 0.6.0, on real processes |
+| [A machine that lacks CPU can take over 7 s for its usual block](slowest-machine-takes-over-seven-seconds.md) | CI, once other changes had reshuffled the simulator's seeds |
 | [A member that keeps no blocks by time stays unready after a burst](unentered-blocks-find-no-place.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [UP11, RE5 and MN3. Among 3,000, a new roster, release or address shows only after minutes](up11-reports-are-late-among-thousands.md) | three outside testers of 0.6.0, on real processes |
 | [UP7, OF8, PU6. A reload takes a roster with which the node cannot start](up7-reload-takes-a-roster-that-stops-the-next-start.md) | three outside testers of 0.6.0 |

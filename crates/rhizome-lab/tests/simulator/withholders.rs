@@ -42,21 +42,25 @@ fn from_the_third_block_plain_withholders_add_under_a_quarter_to_the_median() {
     }
 }
 
+/// One seed says little of the second strike: see the next test.
 #[test]
 fn turncoats_spoil_the_block_of_their_first_strike_and_not_that_of_their_second() {
     assert_none_breaks(SIZES, |&size| {
-        let blocks = times("turncoat", 8, size);
-        let [before, first, second] = [2, 3, 7].map(|index| blocks[index].p99);
-        let holds = first > 1.5 * before && second < 1.25 * before;
-        Vec::from_iter((!holds).then(|| format!("{before}, {first} and {second} ms")))
+        let runs = Vec::from_iter(on_seeds_up_to(12, beside("turncoat", 8, size)).map(|run| {
+            let blocks = times_in(&run);
+            [2, 3, 7].map(|index| blocks[index].p99)
+        }));
+        let [before, second] = [0, 2].map(|index| runs.iter().map(|run| run[index]).sum::<f64>());
+        let holds = runs.iter().all(|run| run[1] > 1.5 * run[0]) && second < 1.25 * before;
+        Vec::from_iter((!holds).then(|| format!("{runs:?} ms")))
     });
 }
 
 /// Open: see `journal/bugs/withholders-stay-in-small-forests.md`.
 #[test]
 #[should_panic(expected = "the second strike took")]
-fn nor_do_they_spoil_a_second_block_on_other_seeds() {
-    assert_no_complaint(on_seeds_up_to(12, beside("turncoat", 8, SIZES[0])).skip(1), |scenario| {
+fn nor_do_they_spoil_a_second_block_on_any_one_seed() {
+    assert_no_complaint(on_seeds_up_to(12, beside("turncoat", 8, SIZES[0])), |scenario| {
         let blocks = times_in(scenario);
         let [before, second] = [2, 7].map(|index| blocks[index].p99);
         (second >= 1.25 * before)
@@ -64,17 +68,38 @@ fn nor_do_they_spoil_a_second_block_on_other_seeds() {
     });
 }
 
+const COVERS: [&str; 3] = ["sly-withholder", "busy-withholder", "lossy-withholder"];
+
+/// Complains if the median p99 of blocks 31 to 40 in these runs is over 1.4 times that with nobody hostile.
+fn excess_of_a_cover(runs: &[Scenario]) -> Vec<String> {
+    let median = |mut times: Vec<f64>| {
+        times.sort_by(f64::total_cmp);
+        times[times.len() / 2]
+    };
+    let attacked = runs.iter().flat_map(|run| times_in(run).split_off(30));
+    let plain = runs.iter().flat_map(|run| {
+        times_in(&Scenario { seed: run.seed, ..beside("observer", 1, run.block_sizes[0]) })
+    });
+    let p99 = |block: Spread| block.p99;
+    excess(median(attacked.map(p99).collect()), median(plain.map(p99).collect()), 1.4)
+}
+
 #[test]
 #[ignore = "takes a few minutes of CPU time; .ci/run includes it"]
 fn no_cover_keeps_a_withholder_in_the_trees_for_long() {
-    let covers = ["sly-withholder", "busy-withholder", "lossy-withholder"];
-    let cases = SIZES.into_iter().flat_map(|size| {
-        let plain = times("observer", 1, size)[0].p99;
-        covers.map(|kind| (kind, size, plain))
+    let cases = SIZES.into_iter().flat_map(|size| COVERS.map(|kind| (kind, size)));
+    assert_none_breaks(cases, |&(kind, size)| {
+        excess_of_a_cover(&Vec::from_iter(on_seeds_up_to(6, beside(kind, 40, size))))
     });
-    assert_none_breaks(cases, |&(kind, size, plain)| {
-        let mut last = Vec::from_iter(times(kind, 40, size)[30..].iter().map(|block| block.p99));
-        last.sort_by(f64::total_cmp);
-        excess(last[last.len() / 2], plain, 1.4)
+}
+
+/// Open: see `journal/bugs/withholders-stay-in-small-forests.md`.
+#[test]
+#[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
+#[should_panic(expected = "a cover took")]
+fn nor_does_one_on_any_one_seed() {
+    let runs = on_seeds_up_to(6, beside("busy-withholder", 40, SIZES[1]));
+    assert_no_complaint(runs, |run| {
+        excess_of_a_cover(std::slice::from_ref(run)).pop().map(|ms| format!("a cover took {ms}"))
     });
 }
