@@ -48,6 +48,7 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | Among thousands, [`rhizome network` shows an old roster, release or address for minutes](up11-reports-are-late-among-thousands.md), and a move after many restarts is followed as late. | Wait five minutes. |
 | A rotten file [goes unseen for up to 25 minutes](jn13-rotten-large-file-goes-unseen.md) in a window of 1 GiB, unless it is read. | |
 | By a reading of the code, an open follower [may take the word of witnesses from before a refounding](jn18-attestations-name-no-epoch.md) if the same set is wished for again. | Give every returning node the new roster. |
+| A returning node [can be healthy without a young block that few neighbours keep](healthy-without-what-few-neighbours-keep.md), if its host has not named that height. | Ask for it by hash. |
 | On a sparse chain, the pruning of over 4,096 blocks [voids the last cursor](cr8-pruning-voids-a-fresh-cursor.md). | Read on without a cursor, and skip what you have. |
 
 ### Stalls
@@ -234,7 +235,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 | [VT1 and MN1. The votes that a leader gets hold its own block up for seconds](vt1-votes-hold-up-the-leaders-block.md) | an outside tester of 0.6.0, on real processes |
 
-## Partly fixed (62)
+## Partly fixed (63)
 
 | Bug | Found by |
 |---|---|
@@ -259,6 +260,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [E2. A hostile producer's block that most neighbours hold keeps a node unready](e02-hostile-blocks-keep-a-node-unready.md) | the sixth edition of the fault mixes |
 | [F4. Requests for hashes that nobody has delay a block that a neighbour holds](f04-absent-hashes-delay-a-block.md) | a tester of fetching |
 | [On a fast line, a node that is short of CPU gets a block only when the load ends](fast-line-outruns-a-slow-node.md) | `scripts/relays.py`, once it kept ten blocks on their way |
+| [An emptied node is healthy without young blocks that only few neighbours keep](healthy-without-what-few-neighbours-keep.md) | seeds 1, 20, 22 and 44 of the histories in which features meet (simulated), after the fix of [CR1](cr1-replaced-disks-lose-young-blocks.md) |
 | [HF3. One block makes an island of lost disks ready](hf3-one-block-readies-lost-disks.md) | an outside tester of 0.6.0 |
 | [J4. Among judges, streamed blocks break `lean`](j4-streams-among-judges-break-lean.md) | the outside tester of the data path |
 | [JN2. Under a clock, rounds that never began push confirmed blocks out](jn2-unused-rounds-push-out-confirmed-blocks.md) | a reader of the journal, and then an outside tester of 0.6.0 on real processes |
@@ -317,7 +319,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 
-## Fixed (585)
+## Fixed (584)
 
 | Bug | Found by |
 |---|---|
@@ -485,7 +487,6 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [A client that half-closes its connection gets no answer](half-closed-client-gets-no-answer.md) | a tester |
 | [A handover closes the height of a block that is beyond the horizon](handover-shuts-an-early-block.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
 | [A handover to a newcomer stops a healthy network](handover-to-a-newcomer-stalls.md) | `a_producer_hands_over_at_a_height_*`, when epochs came |
-| [An emptied node is healthy without young blocks that only few neighbours keep](healthy-without-what-few-neighbours-keep.md) | seeds 1, 20, 22 and 44 of the histories in which features meet (simulated), after the fix of [CR1](cr1-replaced-disks-lose-young-blocks.md) |
 | [Hedges flood the downlink of a node that has just regained its links](hedges-flood-a-returning-node.md) | fault mix 810738, after a change had reshuffled it |
 | [Retiring a producer that has its own witnesses gives two 201s at one height](heir-confirms-beside-the-retired-producer.md) | a tester of the operator's changes |
 | [After a handover, a node is ready without a confirmed block that had a rival](heirs-hold-only-a-rival.md) | [the audit](../../audit/README.md#results), on real processes |
