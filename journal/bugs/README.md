@@ -49,6 +49,7 @@ These are the open and partly fixed bugs, worst first. What no node can cure is 
 | A rotten file [goes unseen for up to 25 minutes](jn13-rotten-large-file-goes-unseen.md) in a window of 1 GiB, unless it is read. | |
 | By a reading of the code, an open follower [may take the word of witnesses from before a refounding](jn18-attestations-name-no-epoch.md) if the same set is wished for again. | Give every returning node the new roster. |
 | A returning node [can be healthy without a young block that few neighbours keep](healthy-without-what-few-neighbours-keep.md), if its host has not named that height. | Ask for it by hash. |
+| A follower that loses a confirmed block's file [is ready without it if all pins that answer hold that height's loser](pins-with-a-rival-excuse-a-lost-file.md). | Ask for it by hash. |
 | On a sparse chain, the pruning of over 4,096 blocks [voids the last cursor](cr8-pruning-voids-a-fresh-cursor.md). | Read on without a cursor, and skip what you have. |
 
 ### Stalls
@@ -235,7 +236,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [V2. `downlink_mbit` is exceeded for a second when loss ends](v02-ceiling-is-exceeded-when-loss-ends.md) | a tester of the promises |
 | [VT1 and MN1. The votes that a leader gets hold its own block up for seconds](vt1-votes-hold-up-the-leaders-block.md) | an outside tester of 0.6.0, on real processes |
 
-## Partly fixed (63)
+## Partly fixed (64)
 
 | Bug | Found by |
 |---|---|
@@ -288,6 +289,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [OF9. A stranger's lossy line degrades a validator](of9-strangers-line-degrades-a-validator.md) | an outside tester of 0.6.0 |
 | [OP5. A reload during a signature stops the chain one window later](op5-reload-misses-the-block-being-signed.md) | an outside tester of the operator's tools |
 | [P9. Overloaded lines carry less than four fifths of what they could](p09-overloaded-lines-carry-too-little.md) | outside review |
+| [Pins that hold a rival make a node ready without its lost file](pins-with-a-rival-excuse-a-lost-file.md) | the wide history 200168, once other changes had shifted its timing |
 | [QU1. A quota that was lifted makes gaps, and shortens the tail for half an hour](qu1-lifted-quota-shortens-the-tail.md) | an outside tester of the fix of [PU4](pu4-young-blocks-use-up-the-inodes.md), on real processes |
 | [RC7. Messages between hidden members get 202 and never arrive](rc7-messages-between-hidden-members.md) | the outside tester of the record of requests |
 | [A hidden member notices late that its sentry has restarted](restarted-sentry-is-noticed-late.md) | a test of votes while nodes restart |
@@ -319,7 +321,7 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [KB1, KB3. Validators of the simplex example fork with old or empty disks](kb1-simplex-validator-with-an-old-disk-forks.md) | a tester of the clients |
 | [TK3b. A client that finds no token believes a stranger on its node's port](tk3b-client-without-a-token-believes-a-stranger.md) | a tester of the fixes to the clients |
 
-## Fixed (584)
+## Fixed (583)
 
 | Bug | Found by |
 |---|---|
@@ -684,7 +686,6 @@ Outside tests of 0.6.0: CR the core, DP stress, DK disks, HF the host's finality
 | [PB9. Clients with no token take a node past 1 GiB with unfinished headers](pb9-unfinished-headers-fill-memory.md) | the outside tester of other projects' faults |
 | [A pin's rival makes a follower give up the confirmed block](pins-rival-outvotes-the-confirmed-block.md) | [a second reading](../second-reading-0.4.md) |
 | [A follower stays unready for a block that its pins do not deliver](pins-starve-a-follower.md) | the [wide mixes](../roster-mixes.md#wide-histories) |
-| [Pins that hold a rival make a node ready without its lost file](pins-with-a-rival-excuse-a-lost-file.md) | the wide history 200168, once other changes had shifted its timing |
 | [The manual's pipe confirms half a block if the builder dies](pipe-confirms-half-a-block.md) | the outside tester of other projects' faults |
 | [The disk stories of `cut-off` fail now and then, because the polluter has nothing to relay](polluter-has-nothing-to-relay.md) | a developer |
 | [A restarted producer signs heights that its neighbours have pruned, before its host gives the position](producer-without-position-signs-a-pruned-height.md) | a fault test whose random draws had shifted |

@@ -9,3 +9,5 @@
 **Fix.** None.
 
 **Test.** `the_slowest_machine_takes_under_seven_seconds_on_every_seed` in `crates/rhizome-lab/tests/simulator/slack.rs` is expected to fail. The test before it holds the mean of three seeds to 6.5 s.
+
+The plain test used to hold seed 1 to 7 s, and failed once that seed had been reshuffled. It is now laxer for that seed: each of its three runs has a ceiling of 9 s.

@@ -51,6 +51,7 @@ struct Inquiry {
     /// How many blocks have been sought for a [lead](Rechecks::leads).
     leads_tried: usize,
     has_sought_lost_file: bool,
+    has_pin_named_lost_file: bool,
     failures: u32,
     retry_at: Time,
 }
@@ -317,9 +318,11 @@ impl Inquiry {
         let known = entry.map(|entry| entry.header.hash()).or(gate.ignored_at(height).next());
         let first = known.or(namers.keys().next().copied())?;
         // Pins name what they have delivered, so no majority of them shows that a block whose file is lost here was a
-        // loser. It is sought for as long as any of them has it.
+        // loser. It is sought once any of them has named it, since that one may since have fallen silent.
         if polls.is_second_hand() && entry.is_some_and(|entry| entry.is_delivered) {
-            if namers.contains_key(&first) {
+            let mut names = survey.sheets().filter_map(|(_, sheet)| sheet.names.get(&height));
+            self.has_pin_named_lost_file |= names.any(|name| name.hash == first);
+            if self.has_pin_named_lost_file {
                 return Some(Choice { hash: first, is_outvoted: false });
             } else if waited < SETTLE_AFTER {
                 return None;

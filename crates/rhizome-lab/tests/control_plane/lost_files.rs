@@ -28,7 +28,10 @@ fn pins_that_hold_a_rival_do_not_make_a_follower_ready_without_its_lost_file() {
     net.start(7);
     let lacks_it = |net: &Net| net.is_ready(7) && net.nodes[7].disk.blocks.is_empty();
     assert!(!net.run_until(30_000, lacks_it), "it is ready without the block");
+    net.stop(2);
+    assert!(!net.run_until(30_000, lacks_it), "it is ready once the holder is silent");
     net.nodes.iter_mut().for_each(|node| node.filter = None);
+    net.start(2);
     assert!(net.run_until(60_000, |net| net.is_ready(7)));
     assert_eq!(net.nodes[7].disk.blocks[&1].name(), lost.name());
 }

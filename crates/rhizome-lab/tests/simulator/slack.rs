@@ -126,6 +126,7 @@ fn slow_machines_stop_relaying_hold_nobody_up_and_finish_one_block_after_another
         let runs = [1, 3, 5].map(|seed| scope.spawn(move || usual_block_of_the_slowest(seed)));
         runs.map(|run| run.join().expect("a run that keeps the bounds"))
     });
+    assert!(usual.iter().all(|run| run.as_secs_f64() < 9.0), "{usual:?}");
     assert!((usual.iter().sum::<Duration>() / 3).as_secs_f64() < 6.5, "{usual:?}");
 }
 

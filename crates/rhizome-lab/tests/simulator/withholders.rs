@@ -51,7 +51,8 @@ fn turncoats_spoil_the_block_of_their_first_strike_and_not_that_of_their_second(
             [2, 3, 7].map(|index| blocks[index].p99)
         }));
         let [before, second] = [0, 2].map(|index| runs.iter().map(|run| run[index]).sum::<f64>());
-        let holds = runs.iter().all(|run| run[1] > 1.5 * run[0]) && second < 1.25 * before;
+        let holds = runs.iter().all(|run| run[1] > 1.5 * run[0] && run[2] < 2.5 * run[0])
+            && second < 1.25 * before;
         Vec::from_iter((!holds).then(|| format!("{runs:?} ms")))
     });
 }
@@ -69,6 +70,10 @@ fn nor_do_they_spoil_a_second_block_on_any_one_seed() {
 }
 
 const COVERS: [&str; 3] = ["sly-withholder", "busy-withholder", "lossy-withholder"];
+
+/// Those that single runs are known to show over the bound.
+const UNSTEADY_COVERS: [(&str, usize); 2] =
+    [("busy-withholder", SIZES[1]), ("lossy-withholder", SIZES[0])];
 
 /// Complains if the median p99 of blocks 31 to 40 in these runs is over 1.4 times that with nobody hostile.
 fn excess_of_a_cover(runs: &[Scenario]) -> Vec<String> {
@@ -89,7 +94,12 @@ fn excess_of_a_cover(runs: &[Scenario]) -> Vec<String> {
 fn no_cover_keeps_a_withholder_in_the_trees_for_long() {
     let cases = SIZES.into_iter().flat_map(|size| COVERS.map(|kind| (kind, size)));
     assert_none_breaks(cases, |&(kind, size)| {
-        excess_of_a_cover(&Vec::from_iter(on_seeds_up_to(6, beside(kind, 40, size))))
+        let runs = Vec::from_iter(on_seeds_up_to(6, beside(kind, 40, size)));
+        let mut excesses = excess_of_a_cover(&runs);
+        if !UNSTEADY_COVERS.contains(&(kind, size)) {
+            excesses.extend(excess_of_a_cover(&runs[..1]));
+        }
+        excesses
     });
 }
 
@@ -98,7 +108,8 @@ fn no_cover_keeps_a_withholder_in_the_trees_for_long() {
 #[ignore = "takes up to minutes of CPU time; .ci/run includes it"]
 #[should_panic(expected = "a cover took")]
 fn nor_does_one_on_any_one_seed() {
-    let runs = on_seeds_up_to(6, beside("busy-withholder", 40, SIZES[1]));
+    let cases = UNSTEADY_COVERS.into_iter();
+    let runs = cases.flat_map(|(kind, size)| on_seeds_up_to(6, beside(kind, 40, size)));
     assert_no_complaint(runs, |run| {
         excess_of_a_cover(std::slice::from_ref(run)).pop().map(|ms| format!("a cover took {ms}"))
     });
