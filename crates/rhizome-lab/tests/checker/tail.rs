@@ -36,13 +36,13 @@ fn or_until_the_blocks_above_it_take_its_bytes() {
 }
 
 #[test]
-fn a_smaller_largest_block_gives_fewer_bytes() {
+fn a_smaller_largest_block_gives_as_many_bytes() {
     let halved = run(20).edit(|record| {
         if let Fact::Run { max_block_size, .. } = &mut record.fact {
             *max_block_size /= 2;
         }
     });
-    is_kept(halved.add(published(19), error(3, 410)));
+    halved.add(published(19), error(3, 410)).breaks("catch-up", "while it had to keep it");
 }
 
 #[test]
@@ -60,10 +60,10 @@ fn a_gap_that_ends_at_an_unused_height_hides_no_young_block() {
 }
 
 #[test]
-fn neighbours_that_lie_or_have_lost_a_disk_may_bring_back_the_count() {
+fn neighbours_that_lie_or_have_lost_a_disk_excuse_no_gap() {
     let reported = || missed(10).add(50.0, gap(3, 3));
-    is_kept(reported().hostile(3));
-    is_kept(reported().restart(3, 40.0, 41.0, Disk::Empty).end(55.0));
+    reported().hostile(3).breaks("catch-up", "had to fetch it");
+    reported().restart(3, 40.0, 41.0, Disk::Empty).end(55.0).breaks("catch-up", "had to fetch it");
     reported().restart(3, 40.0, 41.0, Disk::Intact).breaks("catch-up", "had to fetch it");
 }
 
